@@ -5,6 +5,7 @@ mod big_move;
 mod blobs;
 mod catch_up;
 mod failover;
+mod fast_links;
 mod files;
 mod floor;
 mod fresh_reads;
@@ -52,6 +53,8 @@ enum Benchmark {
     CatchUp(catch_up::Arguments),
     /// The same among any number of sites, with a backlog from every office.
     Fleet(catch_up::fleet::Arguments),
+    /// Catch-up at 20 to 1,000 Mbit/s, for each kind of work alone.
+    FastLinks(fast_links::Arguments),
     /// Opens and saves of popular files on all nodes of one site, also as a node fails.
     FreshReads(fresh_reads::Arguments),
     /// Saves, opens and listings on one three-node site, against the disk that it runs on.
@@ -93,13 +96,17 @@ fn main() -> anyhow::Result<()> {
         hawser.map_or_else(|| std::env::current_exe().map(|exe| exe.with_file_name("hawser")), Ok)?;
     anyhow::ensure!(hawser.exists(), "{} is missing: run `cargo build --release`", hawser.display());
     let run = Run { hawser: hawser.canonicalize()?, seed: seed.unwrap_or_else(rand::random), system };
-    let compares = matches!(benchmark, Benchmark::CatchUp(_) | Benchmark::Fleet(_) | Benchmark::Link(_));
+    let compares = matches!(
+        benchmark,
+        Benchmark::CatchUp(_) | Benchmark::Fleet(_) | Benchmark::FastLinks(_) | Benchmark::Link(_)
+    );
     anyhow::ensure!(compares || system == System::Hawser, "only Hawser can do this benchmark's work");
     let load = std::fs::read_to_string("/proc/loadavg")?;
     println!("{system:?}, seed {}, load average {}", run.seed, load.split(' ').next().unwrap_or_default());
     match benchmark {
         Benchmark::CatchUp(arguments) => catch_up::run(&run, &arguments),
         Benchmark::Fleet(arguments) => catch_up::fleet::run(&run, &arguments),
+        Benchmark::FastLinks(arguments) => fast_links::run(&run, &arguments),
         Benchmark::FreshReads(arguments) => fresh_reads::run(&run, &arguments),
         Benchmark::Local(arguments) => local::run(&run, &arguments),
         Benchmark::Failover(arguments) => failover::run(&run, &arguments),

@@ -115,16 +115,28 @@ pub fn at_least<T: PartialOrd + fmt::Display>(figure: T, target: T) -> String {
 
 /// Shares this program's processors out evenly among the nodes. It stays free to use any of them.
 pub fn set_apart(lab: &Lab) -> Result<()> {
+    let (cpus, nodes) = (processors()?, all_nodes(lab).len());
+    ensure!(cpus.len() >= nodes, "{nodes} nodes cannot be set apart on {} processors", cpus.len());
+    assign(lab, cpus.chunks(cpus.len() / nodes))
+}
+
+/// Keeps each node to `most` processors, which it shares with others only if there are too few.
+pub fn confine(lab: &Lab, most: usize) -> Result<()> {
+    let cpus = processors()?;
+    if cpus.len() > most { assign(lab, cpus.chunks_exact(most).cycle()) } else { Ok(()) }
+}
+
+fn processors() -> Result<Vec<usize>> {
     let allowed = rustix::thread::sched_getaffinity(None)?;
-    let cpus = Vec::from_iter((0..rustix::thread::CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)));
-    let nodes = Vec::from_iter(lab.sites().iter().flat_map(|site| lab.nodes(site)));
-    ensure!(
-        cpus.len() >= nodes.len(),
-        "{} nodes cannot be set apart on {} processors",
-        nodes.len(),
-        cpus.len()
-    );
-    for (node, cpus) in nodes.iter().zip(cpus.chunks(cpus.len() / nodes.len())) {
+    Ok((0..rustix::thread::CpuSet::MAX_CPU).filter(|&cpu| allowed.is_set(cpu)).collect())
+}
+
+fn all_nodes(lab: &Lab) -> Vec<String> {
+    lab.sites().iter().flat_map(|site| lab.nodes(site)).collect()
+}
+
+fn assign<'a>(lab: &Lab, shares: impl Iterator<Item = &'a [usize]>) -> Result<()> {
+    for (node, cpus) in all_nodes(lab).iter().zip(shares) {
         let pid = lab.pid(node).with_context(|| format!("{node} is not running"))?;
         let list = Vec::from_iter(cpus.iter().map(usize::to_string)).join(",");
         let done = Command::new("taskset").args(["-acp", &list, &pid.to_string()]).output()?;

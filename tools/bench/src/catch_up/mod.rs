@@ -2,7 +2,7 @@
 
 pub mod fleet;
 mod notes;
-mod people;
+pub mod people;
 mod seeding;
 
 use std::path::PathBuf;

@@ -48,7 +48,7 @@ pub enum System {
 }
 
 /// How one system is told to do things. A site's name as `from` says that no other site has changes.
-trait Driver: Sync {
+trait Driver: Send + Sync {
     /// Returns once every site has what was saved before the call.
     fn deliver(&self, lab: &Lab, from: Option<&str>) -> Result<()>;
 

@@ -1,0 +1,218 @@
+//! Catch-up on fast links, for each kind of work alone. `journal/content-pipeline.md` has the rooflines.
+//!
+//! Each figure comes from a fleet of its own: shore works while the vessel is cut off, and the time runs
+//! from link-up until both have everything. Then the link is cut again, and every byte is compared.
+
+mod work;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use std::{fs, thread};
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use hawser_lab::{Link, Profile, Schedule, Site};
+
+use crate::catch_up::people::{self, Experience};
+use crate::measure::{confine, each_at_once, peak_memory_mb, processor_seconds};
+use crate::testbed::{Cost, System, Testbed};
+use crate::{Run, files};
+use work::Kind;
+
+const SITES: [&str; 2] = ["shore", "vessel"];
+const CORES_PER_NODE: usize = 8;
+const CLIENTS: usize = 32;
+
+/// A backlog has this floor, unless that takes more than so many units.
+const FLOOR_SECONDS: f64 = 20.0;
+const MAX_UNITS: f64 = 2000.0;
+
+/// How long people are timed before the link returns.
+const QUIET: Duration = Duration::from_secs(15);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The kinds of work.
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "text,edits,small")]
+    work: Vec<Kind>,
+    /// The vessel's links.
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "20,100,port")]
+    links: Vec<Line>,
+    /// Nodes at each site.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    nodes: u8,
+    /// Multiplies each backlog. At 1 its floor is 20 s, but it has at most 2 GB, or 60,000 small files.
+    #[arg(long, default_value_t = 1.0)]
+    size: f64,
+    /// People save and open files at both sites meanwhile, and are timed against quiet.
+    #[arg(long)]
+    people: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Line {
+    /// 2 Mbit/s, 600 ms, 1% loss.
+    Geostationary,
+    /// 20 Mbit/s, 50 ms, 1% loss.
+    #[value(name = "20")]
+    Twenty,
+    /// 100 Mbit/s, 50 ms, 0.5% loss.
+    #[value(name = "100")]
+    Hundred,
+    /// 40 to 220 Mbit/s, with a new rate and a drop-out every 15 s.
+    LowOrbit,
+    /// 1,000 Mbit/s, 10 ms.
+    Port,
+}
+
+impl Line {
+    fn schedule(self, seed: u64) -> Schedule {
+        match self {
+            Self::Geostationary => Profile::Geostationary.schedule(seed),
+            Self::Twenty => Link::new(20.0, 50, 1.0).into(),
+            Self::Hundred => Link::new(100.0, 50, 0.5).into(),
+            Self::LowOrbit => Profile::LowOrbit.schedule(seed),
+            Self::Port => Profile::Port.schedule(seed),
+        }
+    }
+
+    /// The bytes that it has carried towards the vessel after each millisecond, if it is always full.
+    fn capacity(self, seed: u64) -> impl Iterator<Item = f64> {
+        let schedule = self.schedule(seed);
+        (0..).scan(0.0, move |bytes, ms| {
+            let link = schedule.at(Duration::from_millis(ms));
+            *bytes += link.rate_mbit.filter(|_| link.loss_percent < 100.0).unwrap_or(0.0) * 125.0;
+            Some(*bytes)
+        })
+    }
+}
+
+/// One kind of work on one link.
+struct Case<'a> {
+    run: &'a Run,
+    arguments: &'a Arguments,
+    kind: Kind,
+    line: Line,
+    floor_bytes_per_unit: f64,
+}
+
+pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
+    ensure!((0.001..=1000.0).contains(&arguments.size), "give a size from 0.001 to 1000");
+    rayon::ThreadPoolBuilder::new().num_threads(CLIENTS).build_global()?;
+    let floors = each_at_once(&arguments.work, |&kind| Ok((kind, kind.floor_bytes_per_unit(run.seed)?)))?;
+    let (floors, mut table) = (BTreeMap::from_iter(floors), BTreeMap::<Kind, String>::new());
+    for &line in &arguments.links {
+        let case = |(&kind, &floor_bytes_per_unit)| Case { run, arguments, kind, line, floor_bytes_per_unit };
+        let cases = Vec::from_iter(floors.iter().map(case));
+        let fleets = each_at_once(&cases, Case::prepare)?;
+        // In port one fleet needs the whole machine. On slower links all are timed together.
+        let alone = Mutex::new(());
+        let figures = each_at_once(cases.iter().zip(fleets), |(case, fleet)| {
+            let _alone = (line == Line::Port).then(|| alone.lock());
+            case.measure(fleet)
+        })?;
+        for (case, figure) in cases.iter().zip(figures) {
+            *table.entry(case.kind).or_default() += &format!("{figure:>16}");
+        }
+    }
+    let heads = String::from_iter(arguments.links.iter().map(|line| format!("{:>16}", name(line))));
+    println!("{:<6}{heads}", "floors");
+    table.iter().for_each(|(kind, row)| println!("{:<6}{row}", name(kind)));
+    Ok(())
+}
+
+fn name(value: &impl ValueEnum) -> String {
+    value.to_possible_value().map_or(String::new(), |value| value.get_name().to_owned())
+}
+
+/// A fleet that is cut in two, and what its shore has meanwhile.
+struct Backlog {
+    bed: Testbed,
+    expected: files::Files,
+    floor_bytes: f64,
+}
+
+impl Case<'_> {
+    fn prepare(&self) -> Result<Backlog> {
+        let Self { run, arguments, .. } = self;
+        let bytes = self.line.capacity(run.seed).nth((FLOOR_SECONDS * 1e3) as usize).unwrap_or_default();
+        let units = ((bytes / self.floor_bytes_per_unit).min(MAX_UNITS) * arguments.size).ceil();
+        let work = self.kind.make(run.seed, units as usize);
+        let sites = SITES.map(|site| Site::new(site).nodes(arguments.nodes.into()));
+        let bed = Testbed::start_in_port(run, sites.into())?;
+        let root = bed.root(SITES[0]).join("work");
+        fs::create_dir(&root)?;
+        files::write_all(&root, &work.before)?;
+        fs::write(bed.root(SITES[0]).join("notice"), "notice")?;
+        bed.prepare()?;
+        bed.deliver_all()?;
+        bed.lab.cut(SITES[1])?;
+        work.carry_out(&root)?;
+        bed.prepare()?;
+        Ok(Backlog { bed, expected: work.after, floor_bytes: units * self.floor_bytes_per_unit })
+    }
+
+    /// Prints the details, and returns the figure for the table.
+    fn measure(&self, Backlog { bed, expected, floor_bytes }: Backlog) -> Result<String> {
+        let (is_hawser, lab) = (bed.system == System::Hawser, &bed.lab);
+        if is_hawser && self.line == Line::Port {
+            confine(lab, CORES_PER_NODE)?;
+        }
+        let rest = || {
+            thread::sleep(QUIET * u32::from(self.arguments.people));
+            Ok(())
+        };
+        let ((), quiet) = self.with_people(&bed, "quiet", rest)?;
+        let used = || SITES.map(|site| processor_seconds(lab, site).unwrap_or(f64::NAN));
+        let before = used();
+        let (Cost { wire_bytes, seconds }, busy) = self.with_people(&bed, "busy", || {
+            lab.reshape(SITES[1], self.line.schedule(self.run.seed))?;
+            bed.cost(|| bed.heal().and_then(|()| bed.deliver_all()))
+        })?;
+        let after = used();
+        lab.cut(SITES[1])?;
+        let check = |node: &String| files::check_all(&lab.mount(node).join("work"), &expected);
+        lab.nodes(SITES[1]).iter().try_for_each(check)?;
+        ensure!(lab.crashed().is_empty(), "these nodes crashed: {:?}", lab.crashed());
+
+        let floor = self.line.capacity(self.run.seed).take_while(|&bytes| bytes < floor_bytes).count();
+        let (floor, bytes) = ((floor + 1) as f64 / 1e3, wire_bytes as f64 / floor_bytes);
+        let mut details = format!("{} {}: {seconds:.2} s", name(&self.kind), name(&self.line));
+        details += &format!(", floor {floor:.2} s, bytes {bytes:.3}");
+        if is_hawser {
+            let [sender, receiver] = [0, 1].map(|side| after[side] - before[side]);
+            let memory = [peak_memory_mb(lab, SITES[0])?, peak_memory_mb(lab, SITES[1])?];
+            details += &format!(", processor {sender:.1}+{receiver:.1} s, MB {}+{}", memory[0], memory[1]);
+        }
+        for (busy, quiet) in busy.iter().zip(&quiet) {
+            let [busy, quiet] = [busy, quiet].map(|people| people.saves.quantile_ms(0.99));
+            details += &format!(", save p99 {busy:.1}/{quiet:.1} ms");
+        }
+        println!("{details}");
+        Ok(match self.kind {
+            Kind::Small => format!("{:.2} {:.0}/s", seconds / floor, expected.len() as f64 / seconds),
+            _ => format!("{:.2}", seconds / floor),
+        })
+    }
+
+    /// Runs `task`, while people work at both sites if they are asked for.
+    fn with_people<T>(
+        &self,
+        bed: &Testbed,
+        label: &str,
+        task: impl FnOnce() -> Result<T>,
+    ) -> Result<(T, Vec<Experience>)> {
+        let (stop, old) = (AtomicBool::new(false), [(PathBuf::from("notice"), b"notice".to_vec())]);
+        let sites = SITES.into_iter().filter(|_| self.arguments.people);
+        let work = |site| people::work(&bed.root(site), &format!("{label}-{site}"), &old, &stop);
+        thread::scope(|scope| {
+            let people = scope.spawn(|| each_at_once(sites, work));
+            let result = task();
+            stop.store(true, Ordering::Relaxed);
+            Ok((result?, people.join().expect("no panic")?))
+        })
+    }
+}
