@@ -53,6 +53,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 
 - [The site log on openraft](site-log.md)
 - [The restart rule: who may vote after a restart](restart-rule.md)
+- [A blackout at sea: restarting without one node](blackout.md)
 - [Losing a node: what the others feel](failover.md)
 - [Power loss on separate machines](power-loss.md)
 - [One bad command costs one command](poison-commands.md)

@@ -85,7 +85,7 @@ their only holder was out of reach. An administrator who trusted that could have
 
 ## What it costs
 
-- A node of three that restarts while another is down waits for it, or for `hawser recover`. Plain Raft would carry on.
+- A node of three that restarts while another is down waits for it, or for `hawser recover`. Plain Raft would carry on. [Only an administrator's promise](blackout.md) can lift that.
 - A disk copied when the site had a single node believes that it is alone. Nothing that it holds can tell it otherwise.
   It listens for 2.5 s before it starts, which is enough if the others are running. If it does run apart, it stops for
   good on first contact and keeps its files. Saves made on it meanwhile must be copied by hand.

@@ -324,6 +324,10 @@ pub(crate) enum Node {
     Remove(RemoveNode),
     /// Let a node that was restored or moved write to its bucket and delete there, in place of the original
     TakeBucket(crate::bucket::TakeBucket),
+    /// Let a majority carry on after a power cut, by promising that no disk of this site is put back unannounced
+    TrustDisks(crate::trust::TrustDisks),
+    /// Announce that a stopped node's disk has been put back from a backup or a snapshot
+    Restored(Own),
 }
 
 #[derive(clap::Args)]

@@ -21,6 +21,7 @@ mod retention;
 mod run;
 mod samba;
 mod status;
+mod trust;
 mod verify;
 mod yielding;
 
@@ -69,6 +70,8 @@ fn main() -> ExitCode {
         Command::Verify(args) => verify::verify(args),
         Command::Node(args::Node::List(args)) => ask::list_nodes(args),
         Command::Node(args::Node::Remove(args)) => ask::remove_node(args),
+        Command::Node(args::Node::TrustDisks(args)) => trust::trust_disks(args),
+        Command::Node(args::Node::Restored(args)) => trust::restored(args),
         Command::Node(args::Node::TakeBucket(args)) => bucket::take(args),
         Command::Primary(command) => fleet::primary(command),
         Command::Site(command) => fleet::site(command),

@@ -79,6 +79,9 @@ pub(crate) type Starting = Arc<OnceLock<Arc<Node>>>;
 pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let home = Arc::new(Home::open(&options.data)?);
     let mut identity = home.identity()?;
+    if home.is_copy() {
+        home.distrust_disk()?;
+    }
     let listen = &options.addresses.as_ref().unwrap_or(&identity.addresses).listen.clone();
     let is_new = *listen != identity.addresses.listen || home.surroundings().is_none();
     let names = Names::new(home.names());

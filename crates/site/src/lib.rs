@@ -24,6 +24,7 @@ mod start;
 mod stopwatch;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod trust;
 mod view;
 mod voters;
 

@@ -60,6 +60,8 @@ pub(crate) enum Order {
     ReleaseHistory { user: Option<u32>, up_to: Frontier },
     /// A disk has given up some of the history so far.
     ThinnedHistory(Frontier),
+    /// An administrator promises that no disk is put back unannounced, or takes that back.
+    TrustDisks(bool),
 }
 
 /// The directories that a kernel has found under the names of a rename or `rmdir`. Another node may have moved them since.
@@ -188,6 +190,8 @@ pub(crate) enum Row {
     ReleasedHistory = 37,
     /// See [`Order::ThinnedHistory`].
     ThinnedHistory = 38,
+    /// See [`Order::TrustDisks`].
+    TrustDisks = 45,
 }
 
 impl Row {
@@ -364,6 +368,10 @@ impl Executor<'_> {
             }
             Order::Retired(tenure) => {
                 self.txn.put(Table::Host, Row::Retired.key(), &tenure);
+                Answer::Done
+            }
+            Order::TrustDisks(trusts) => {
+                self.txn.put(Table::Host, Row::TrustDisks.key(), &trusts);
                 Answer::Done
             }
             Order::ConfirmPoison(id) => {

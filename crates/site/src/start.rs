@@ -165,6 +165,7 @@ impl Site {
         or_wait(self.0.log.group().wait_for(listed).await.map(drop)).await;
         self.0.ready.send_replace(true);
         self.spawn(self.clone().keep_lease());
+        self.spawn(self.clone().follow_trust());
         self.spawn(self.clone().report_stopwatch());
         self.spawn(self.clone().keep_bytes());
         self.spawn(self.clone().confirm_poison());

@@ -47,6 +47,11 @@ impl View {
         Ok(self.log().is_committed(ino)? && !self.may_give_way())
     }
 
+    /// See [`crate::Site::trust_disks`].
+    pub fn trusts_disks(&self) -> bool {
+        load(self, Table::Host, Row::TrustDisks.key()).unwrap_or_default()
+    }
+
     /// The tenure known to whoever told this site that it is retired.
     pub(crate) fn retired_in(&self) -> Option<Tenure> {
         load(self, Table::Host, Row::Retired.key()).flatten()

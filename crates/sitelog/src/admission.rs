@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hawser_model::Founding;
+use hawser_model::{Added, Founding};
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,9 @@ pub(crate) struct Report {
     pub fitness: Fitness,
     /// How long a request that needs its disk must expect to wait.
     pub delay: Duration,
+    /// See [`crate::trust`].
+    #[serde(with = "Added::<4501>")]
+    pub trusts_disk: bool,
 }
 
 impl Report {
@@ -88,6 +91,7 @@ impl Report {
             kin: BTreeSet::new(),
             fitness: Fitness::default(),
             delay: Duration::ZERO,
+            trusts_disk: false,
         }
     }
 
@@ -143,8 +147,8 @@ pub(crate) fn speak_for_replaced(
 }
 
 /// Decides on `reports`, which include the asking node's own, and were all given after it started.
-/// `None` means that it must wait.
-pub(crate) fn floors(me: u64, reports: &BTreeMap<u64, Report>) -> Option<Floors> {
+/// `None` means that it must wait. `has_waited` says that the other nodes have had time to start.
+pub(crate) fn floors(me: u64, reports: &BTreeMap<u64, Report>, has_waited: bool) -> Option<Floors> {
     let electorates = electorates(reports);
     let voters: BTreeSet<u64> = electorates.iter().copied().flatten().copied().collect();
     // Witnesses are enough when no majority could have decided anything without one of them.
@@ -160,9 +164,13 @@ pub(crate) fn floors(me: u64, reports: &BTreeMap<u64, Report>) -> Option<Floors>
     // Only the leader is sure to hold an entry that is still on its way to a majority.
     let from_leader = warm && heard().any(|report| report.leading && report.promise() == promise);
     let from_everyone = heard().count() == voters.len() && witnessed(&|_, report| !report.incomplete);
+    // This node's own word would do. With a majority's, a copy from before the promise was taken back is not enough.
+    let is_whole = |id| reports.get(&id).is_some_and(|report| report.trusts_disk && !report.incomplete);
+    let from_whole_disks =
+        has_waited && is_whole(me) && electorates.iter().all(|voters| is_majority(voters, is_whole));
 
     let log = heard().map(|report| report.last).max()?;
-    (from_leader || from_everyone).then_some(Floors {
+    (from_leader || from_everyone || from_whole_disks).then_some(Floors {
         promise,
         log,
         cold_from: (!warm).then(|| log.next_index()),
@@ -173,6 +181,10 @@ pub(crate) fn floors(me: u64, reports: &BTreeMap<u64, Report>) -> Option<Floors>
 mod tests {
     use super::*;
     use crate::types::Membership;
+
+    fn floors(me: u64, reports: &BTreeMap<u64, Report>) -> Option<Floors> {
+        super::floors(me, reports, true)
+    }
 
     fn at(term: u64, index: u64) -> Option<LogId> {
         Some(LogId::new(LeaderId { term, node_id: 2 }, index))
@@ -222,6 +234,21 @@ mod tests {
         for nodes in ["I", "R-", "RL-", "RR-", "IIL", "RLT--", "RLTR-", "RTTT-", "IIIRR"] {
             assert_eq!(floors(1, &site(nodes)), None, "{nodes}");
         }
+    }
+
+    #[test]
+    fn a_majority_of_trusted_disks_does_without_the_rest() {
+        let is_admitted = |nodes, trusted: &[u64], has_waited| {
+            let mut reports = site(nodes);
+            trusted.iter().for_each(|id| reports.get_mut(id).unwrap().trusts_disk = true);
+            super::floors(1, &reports, has_waited).is_some()
+        };
+        assert!(is_admitted("RR-", &[1, 2], true) && is_admitted("RL-", &[1, 2], true));
+        assert!(is_admitted("RRR--", &[1, 2, 3], true) && is_admitted("RRRI-", &[1, 2, 3, 4], true));
+        assert!(!is_admitted("RR-", &[1, 2], false));
+        assert!(!is_admitted("RR-", &[1], true) && !is_admitted("RR-", &[2], true));
+        assert!(!is_admitted("IR-", &[1, 2], true) && !is_admitted("RI-", &[1, 2], true));
+        assert!(!is_admitted("R--", &[1], true) && !is_admitted("RRRR-", &[2, 3, 4], true));
     }
 
     #[test]

@@ -5,7 +5,7 @@
 //! - a log on disk (`wal`, `store`), which is also the write-ahead log of the [`StateMachine`];
 //! - calls that take effect once (`submit`, `applier`) and reads that are never stale (`barrier`),
 //!   from any node, both of which wait rather than fail;
-//! - the restart rule (`admission`), because Raft assumes that a disk never forgets;
+//! - the restart rule (`admission`), because Raft assumes that a disk never forgets, and its one exception (`trust`);
 //! - a check that all nodes have applied the same (`history`), because a backup can bring old terms back;
 //! - a leader that gives way to a fitter node, and patience with slow disks (`fitness`);
 //! - changes of membership (`membership`), and a way out when a majority is gone (`recovery`).
@@ -32,6 +32,7 @@ mod snapshot;
 mod store;
 mod submit;
 mod supervisor;
+mod trust;
 mod types;
 mod upkeep;
 mod wal;
@@ -45,6 +46,7 @@ pub use recovery::{RecoveryPlan, Survivor};
 pub use sitelog::{Config, SiteLog, allow_cut, found, found_as, found_on_state};
 pub use submit::{Applied, Handling};
 pub use supervisor::LISTEN_ALONE;
+pub use trust::distrust_disk;
 
 /// The longest command, and the longest piece of a snapshot.
 pub const MAX_COMMAND_BYTES: usize = 4 << 20;

@@ -36,6 +36,8 @@ pub(crate) struct Node {
     pub link: Arc<Link>,
 
     pub standing: Mutex<Standing>,
+    /// Whether its disk has the mark of [`crate::trust`].
+    pub is_marked: AtomicBool,
     /// Tells the supervisor to drop this node's history.
     pub give_way: tokio::sync::Notify,
     /// See [`SiteLog::outdated_by`](crate::SiteLog::outdated_by).
@@ -135,6 +137,7 @@ impl Node {
             kin,
             fitness,
             delay,
+            trusts_disk: self.is_marked.load(Ordering::Relaxed),
         }
     }
 

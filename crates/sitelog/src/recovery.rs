@@ -138,7 +138,7 @@ fn plan(
 }
 
 impl Node {
-    fn all_reports(&self) -> BTreeMap<u64, Report> {
+    pub fn all_reports(&self) -> BTreeMap<u64, Report> {
         let mut reports = self.link.peers.lock().reports();
         reports.insert(self.id(), self.report());
         reports

@@ -31,7 +31,7 @@ use crate::submit::{self, Applied, Handling, LANES, Submission};
 use crate::types::{Entry, LeaderId, Vote, first_term, membership_entry};
 use crate::wal::{self, Files, Found, Log, Record, Writer};
 use crate::wire::{Change, Request, Response};
-use crate::{MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, barrier, outdated, supervisor, upkeep};
+use crate::{MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, barrier, outdated, supervisor, trust, upkeep};
 
 /// How long a leader that is shutting down waits for its successor.
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
@@ -208,6 +208,8 @@ impl SiteLog {
     ) -> Result<Self, OpenError> {
         let machine = Machine::new(config.me.id.0, Box::new(machine));
         let store = load(&config, &machine).await?;
+        let is_marked = trust::is_marked(&config.dir)?;
+        store.writer().keep_all(is_marked);
         let outdated_by = watch::Sender::new(outdated::read(&config.dir)?);
         let (recoveries, orders) = mpsc::channel(1);
         let run = rand::random();
@@ -218,6 +220,7 @@ impl SiteLog {
             machine,
             link: Arc::new(Link::new(Box::new(transport), run)),
             standing: Mutex::new(Standing::Asking),
+            is_marked: is_marked.into(),
             give_way: tokio::sync::Notify::new(),
             outdated_by,
             raft: Mutex::default(),
@@ -363,6 +366,17 @@ impl SiteLog {
         let own = (self.node().id(), self.node().report());
         let reports = self.node().link.peers.lock().reports().into_iter().chain([own]);
         reports.filter_map(|(id, report)| Some((NodeId(id), report.point?.index))).collect()
+    }
+
+    /// Says whether this node's disk is never put back without [`distrust_disk`](crate::distrust_disk). A majority of
+    /// such nodes restarts without the rest. Until the node has caught up, `true` does nothing. One call at a time.
+    pub async fn trust_disk(&self, trusts: bool) -> std::io::Result<()> {
+        self.node().trust_disk(trusts).await
+    }
+
+    /// What each node which is not down has recorded of that.
+    pub fn disks_trusted(&self) -> BTreeMap<NodeId, bool> {
+        self.node().all_reports().into_iter().map(|(id, report)| (NodeId(id), report.trusts_disk)).collect()
     }
 
     /// Which life of the site this is, by what this node has applied.

@@ -25,6 +25,8 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 pub const LISTEN_ALONE: Duration = Duration::from_millis(2500);
 /// The same for a site that has only just been founded.
 const LISTEN_NEW: Duration = Duration::from_millis(400);
+/// How long a majority that [trusts its disks](crate::trust) still waits for the rest, whose word is the better one.
+const WAIT_FOR_ALL: Duration = Duration::from_secs(5);
 
 fn raft_config() -> Arc<openraft::Config> {
     let config = openraft::Config {
@@ -160,14 +162,14 @@ impl Node {
         }
     }
 
-    fn floors(&self) -> Option<Floors> {
+    fn floors(&self, started: Instant) -> Option<Floors> {
         let mut reports = self.link.peers.lock().settled_reports();
         reports.insert(self.id(), self.report());
         admission::speak_for_replaced(&mut reports, |id| match id == self.id() {
             true => Some(self.config.me.address.clone()),
             false => self.link.peers.lock().address(id),
         });
-        admission::floors(self.id(), &reports)
+        admission::floors(self.id(), &reports, started.elapsed() > WAIT_FOR_ALL)
     }
 
     async fn be_admitted(&self) -> io::Result<()> {
@@ -183,7 +185,7 @@ impl Node {
                 || reports.values().all(|report| report.standing == Standing::Asking);
             let is_new = self.store.log().last().is_some_and(|last| last.index == 0);
             let listen = if is_new && unheard().is_empty() { LISTEN_NEW } else { LISTEN_ALONE };
-            if let Some(floors) = self.floors().filter(|_| !is_first || started.elapsed() > listen) {
+            if let Some(floors) = self.floors(started).filter(|_| !is_first || started.elapsed() > listen) {
                 break floors;
             }
             if complained.elapsed() > COMPLAIN_EVERY {
@@ -206,9 +208,10 @@ impl Node {
     }
 
     async fn catch_up(&self) {
+        let started = Instant::now();
         while let Standing::CatchingUp { floor } = self.standing() {
             // Any floor will do. The first may be an entry that died with its leader.
-            let floor = self.floors().map_or(floor, |floors| floors.log.min(floor));
+            let floor = self.floors(started).map_or(floor, |floors| floors.log.min(floor));
             if self.store.log().last() >= floor
                 && self.store.write(vec![Record::Incomplete(false)]).await.is_ok()
             {

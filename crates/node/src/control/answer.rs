@@ -102,6 +102,7 @@ pub(super) async fn answer(
             let taken = hawser_site::blocking(move || store.take_over_bucket()).await;
             taken.map(|()| Response::Done).map_err(text)
         }
+        Request::TrustDisks(change) => serving()?.trust_disks(change).await,
         Request::Unsent => serving()?.unsent(Purpose::Listing).await.map(Response::Paths),
         Request::Poison { clear } => serving()?.poison(clear).await.map(Response::Poison),
         Request::PlanRecovery => opened()?.plan_recovery().await.map(Response::Plan),

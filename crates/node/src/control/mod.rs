@@ -135,6 +135,9 @@ pub enum Request {
     ReleaseHistory(Option<u32>),
     /// What was replaced or removed unread, at or under a path. Answered with [`Response::Unread`].
     Unread(Vec<Name>),
+    /// For administrators: promises that no disk of this site is put back unannounced, takes that back, or only asks.
+    /// Answered with [`Response::TrustDisks`].
+    TrustDisks(Option<bool>),
 }
 
 /// What a node answers.
@@ -182,6 +185,13 @@ pub enum Response {
     Plan(RecoveryPlan),
     /// What was replaced or removed unread.
     Unread(crate::UnreadReport),
+    /// Whether a majority restarts without the rest.
+    TrustDisks {
+        /// What the site has been told.
+        trusts: bool,
+        /// The addresses of the nodes that are not known to have recorded that.
+        unconfirmed: Vec<String>,
+    },
 }
 
 fn frame(message: &impl Serialize) -> Vec<u8> {

@@ -1,4 +1,4 @@
-//! A second copy of the last two segments, for a node that commits by itself.
+//! A second copy of the last two segments, for a node that commits by itself or [trusts its disk](crate::trust).
 //!
 //! A synced sector that later reads as zeros leaves a segment just as an interrupted write would, so the segment alone
 //! cannot tell that an acknowledged frame is gone. Each frame is therefore copied to the same offset of another file, once

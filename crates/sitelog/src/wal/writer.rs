@@ -43,6 +43,7 @@ struct Job {
 struct Flags {
     stalled: AtomicBool,
     closed: AtomicBool,
+    keeps_all: AtomicBool,
     delay: Delay,
 }
 
@@ -61,9 +62,13 @@ impl Writer {
         ballast: Ballast,
         needs_mirror: NeedsMirror,
     ) -> io::Result<Self> {
+        let flags = Arc::<Flags>::default();
+        let needs_mirror = Box::new({
+            let flags = flags.clone();
+            move || flags.keeps_all.load(Ordering::Relaxed) || needs_mirror()
+        });
         let tail = Tail::open(dir, head, files, ballast, needs_mirror)?;
         let (jobs, queue) = mpsc::channel();
-        let flags = Arc::<Flags>::default();
         let thread = thread::Builder::new().name("sitelog-writer".into()).spawn({
             let flags = flags.clone();
             move || run(tail, &queue, &flags)
@@ -81,6 +86,11 @@ impl Writer {
         if let Some((jobs, _)) = &*self.running.lock() {
             jobs.send(Job { records, done }).ok();
         }
+    }
+
+    /// Has every later write synced and mirrored, whatever it holds.
+    pub fn keep_all(&self, keeps: bool) {
+        self.flags.keeps_all.store(keeps, Ordering::Relaxed);
     }
 
     /// Whether the disk is refusing the current round.
@@ -130,6 +140,7 @@ fn run(mut tail: Tail, queue: &mpsc::Receiver<Job>, flags: &Flags) {
                 break;
             }
         }
+        sync |= flags.keeps_all.load(Ordering::Relaxed);
         while let Err(error) = flags.delay.time(sync, || tail.write(&records, sync)) {
             if !flags.stalled.swap(true, Ordering::Relaxed) {
                 tracing::error!("cannot write the site log, and will keep trying: {error}");

@@ -8,3 +8,4 @@ mod ledger;
 mod members;
 mod network;
 mod site;
+mod trust;
