@@ -10,5 +10,10 @@ that is not on the node at all still waits, since after a recovery a node withou
 
 **Test.** `tests/defects/nodes/abandoned-new-node-makes-reads-hang.sh` failed before, and passes now.
 
+**It came back** in three shapes. A file whose last records are lost with the index is missing, not damaged, so its read still waited for ever. So did a save that needed the lost
+part. And a newcomer that was silent, and did not refuse connections, cost 5 s for each question, of which one read asks several (10 s in all, and now 1 s). The special case for damage is gone: a program's call now
+waits only for voters, and for the survivors of a recovery until they vote again, which the site log records (`SiteLog::is_newcomer`).
+`tests/defects/nodes/abandoned-new-node-holds-up-lost-record.sh` tries it.
+
 **Cost.** None known.
 **Review.** Run with the new node paused in place of killed. The read returned.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
-use hawser_model::{Founding, codec};
+use hawser_model::{Added, Founding, codec};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, Snapshot, SnapshotMeta, alias};
 use parking_lot::Mutex;
@@ -47,6 +47,9 @@ pub(crate) struct Members {
     pub removed: BTreeSet<u64>,
     /// How often the site has gone from one voter to more.
     growths: u64,
+    /// The nodes that came through a recovery, and have had no vote since.
+    #[serde(with = "Added::<4502>")]
+    pub survivors: BTreeSet<u64>,
 }
 
 /// A node's last batch in one lane. It has one in flight at most, so this is all that must be remembered. The
@@ -208,8 +211,13 @@ impl Applier {
     }
 
     fn change_members(&mut self, log_id: LogId, membership: Membership) {
-        let Members { roster, removed, growths } = Arc::make_mut(&mut self.state.members);
+        let Members { roster, removed, growths, survivors } = Arc::make_mut(&mut self.state.members);
         *growths += u64::from(roster.voter_ids().count() == 1 && membership.voter_ids().count() > 1);
+        if roster.log_id().is_some_and(|id| founding_of(id.leader_id) < founding_of(log_id.leader_id)) {
+            survivors.extend(membership.nodes().map(|(id, _)| *id));
+        }
+        survivors
+            .retain(|&id| membership.get_node(&id).is_some() && membership.voter_ids().all(|it| it != id));
         removed.extend(roster.nodes().map(|(id, _)| *id).filter(|id| membership.get_node(id).is_none()));
         self.state.sessions.retain(|id, _| membership.get_node(id).is_some());
         *roster = Roster::new(Some(log_id), membership);

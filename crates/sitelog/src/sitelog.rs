@@ -412,6 +412,14 @@ impl SiteLog {
             .is_majority(holders)
     }
 
+    /// Whether `id` has joined and never counted toward a majority, so that nothing was ever left to it alone.
+    /// The survivors of a recovery have no vote either, but are no newcomers.
+    pub fn is_newcomer(&self, id: NodeId) -> bool {
+        let (members, newest) = (self.node().machine.members(), self.node().roster());
+        let mut voters = members.roster.voter_ids().chain(newest.voter_ids());
+        !members.survivors.contains(&id.0) && voters.all(|voter| voter != id.0)
+    }
+
     /// Says how long this node has now been waiting for a write outside the log. If that hangs, so does the node.
     pub fn note_disk_wait(&self, waited: Duration) {
         *self.node().owner_waited.lock() = waited;

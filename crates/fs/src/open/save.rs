@@ -238,7 +238,7 @@ impl FileSystem {
         };
         let mut built = attempt().await;
         if let Err(hawser_content::Error::Missing(_) | hawser_content::Error::Damaged(_)) = built {
-            site.hold(base).await.map_err(|error| match error {
+            site.hold_for_program(base).await.map_err(|error| match error {
                 BytesError::Lost => Unbuilt::BaseIsGone,
                 BytesError::Full => Unbuilt::Failed(error.errno()),
             })?;
@@ -381,7 +381,7 @@ impl FileSystem {
     ) -> Result<T> {
         let (site, store) = (&self.0.site, self.0.site.content().clone());
         for source in sources.iter().filter(|source| !store.holds(**source).unwrap_or(false)) {
-            site.hold(*source).await.map_err(Cause::errno)?;
+            site.hold_for_program(*source).await.map_err(Cause::errno)?;
         }
         hawser_site::blocking(move || build(&store)).await.map_err(Cause::errno)
     }

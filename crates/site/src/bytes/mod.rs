@@ -35,7 +35,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, broadcast};
 
-use crate::{Role, Site};
+use crate::{NodeStatus, Role, Site};
 pub use cargo::Cargo;
 pub use damage::Damage;
 pub(crate) use fill::{Filled, Filling};
@@ -155,7 +155,6 @@ impl Site {
         loop {
             let read = move |store: &Store| store.without_waiting().read(content, offset, length);
             let read = self.with_store(read).await;
-            let is_damaged = matches!(read, Err(content::Error::Damaged(_)));
             let outcome = match read {
                 Ok(bytes) => return Ok(bytes.into()),
                 // It waits here, where it holds no thread and can be given up.
@@ -176,18 +175,19 @@ impl Site {
             self.suspect(content);
             match self.read_from_neighbours(content, offset, length).await {
                 Ok(bytes) => return Ok(bytes),
-                // Damage is not worth waiting for a new node that has died half-way.
-                Err(Trouble::Unlikely) if is_damaged && self.are_all_voters_up() => {
-                    return Err(BytesError::Lost);
-                }
-                Err(trouble) if let Some(error) = trouble.verdict() => return Err(error),
+                Err(trouble) if let Some(error) = self.verdict_for_program(trouble) => return Err(error),
                 Err(_) => tokio::time::sleep(RETRY).await,
             }
         }
     }
 
-    fn are_all_voters_up(&self) -> bool {
-        self.nodes().iter().all(|node| !node.voter || node.role != Role::Down)
+    /// Like [`Trouble::verdict`], but a program does not wait for a new node that has died half-way. That may still
+    /// have the bytes, so nothing is given up on this word.
+    fn verdict_for_program(&self, trouble: Trouble) -> Option<BytesError> {
+        let is_awaited =
+            |node: &NodeStatus| node.role == Role::Down && !self.0.log.is_newcomer(node.member.id);
+        let is_final = trouble == Trouble::Unlikely && !self.nodes().iter().any(is_awaited);
+        if is_final { Some(BytesError::Lost) } else { trouble.verdict() }
     }
 
     /// Has what a [read](Self::read) could not find fetched from another site.
@@ -206,11 +206,24 @@ impl Site {
 
     /// Makes this node hold all of `content`, replacing any blobs that have been found damaged.
     pub async fn hold(&self, content: Content) -> Result<(), BytesError> {
+        self.hold_until(content, Trouble::verdict).await
+    }
+
+    /// Like [`Self::hold`], for a program's call. As with a read, it may fail though a newcomer that is down has the bytes.
+    pub async fn hold_for_program(&self, content: Content) -> Result<(), BytesError> {
+        self.hold_until(content, |trouble| self.verdict_for_program(trouble)).await
+    }
+
+    async fn hold_until(
+        &self,
+        content: Content,
+        verdict: impl Fn(Trouble) -> Option<BytesError>,
+    ) -> Result<(), BytesError> {
         self.mend().await;
         loop {
             match self.pull(vec![Goal::Hold(content, Purpose::Repair)], Vec::new(), None).await {
                 Ok(_) => return Ok(()),
-                Err(trouble) if let Some(error) = trouble.verdict() => return Err(error),
+                Err(trouble) if let Some(error) = verdict(trouble) => return Err(error),
                 Err(_) => tokio::time::sleep(RETRY).await,
             }
         }

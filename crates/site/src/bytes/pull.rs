@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use super::serve::Give;
 use super::{BytesError, Keeper, MESSAGE_BYTES, blocking};
-use crate::{Role, Site, address_of};
+use crate::{NodeStatus, Role, Site, address_of};
 
 /// A neighbour that has not answered after this may be paused, so the next is asked as well.
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -348,7 +348,14 @@ impl Site {
                     }
                     None => return Err(Trouble::Nowhere),
                 },
-                () = sleep(PATIENCE) => {}
+                () = sleep(PATIENCE) => {
+                    // A new node that has died half-way would cost each read the whole deadline.
+                    let is_abandoned = |node: &NodeStatus| node.role == Role::Down && self.0.log.is_newcomer(node.member.id);
+                    if nodes.iter().all(|node| lacking.contains(&node.member.id) || is_abandoned(node)) && unasked.len() == 0 {
+                        replies.clear();
+                        unreachable = true;
+                    }
+                }
             }
         }
     }

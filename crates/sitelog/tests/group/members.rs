@@ -22,6 +22,26 @@ fn stopped(site: &Site, id: u64) -> Stopped {
 }
 
 #[test]
+fn the_survivor_of_a_recovery_has_no_vote_but_is_no_newcomer() {
+    let mut site = Site::of(3);
+    site.open(4).unwrap();
+    site.read(4).wait();
+    assert_eq!([1, 2, 3, 4].map(|id| site.log(4).is_newcomer(NodeId(id))), [false, false, false, true]);
+
+    (1..=4).for_each(|id| site.kill(id));
+    [1, 2].into_iter().for_each(|id| site.open(id).unwrap());
+    let recover = |client: crate::site::Client| async move {
+        client.log.recover(&client.log.plan_recovery().await?).await
+    };
+    until("the site is recovered", || {
+        site.roles(1).get(&2) != Some(&Role::Down) && site.on(1, recover).wait().is_ok()
+    });
+    site.read(1).wait();
+    assert_eq!(site.log(1).group().borrow().nodes.iter().filter(|node| node.voter).count(), 1);
+    assert_eq!([1, 2].map(|id| site.log(1).is_newcomer(NodeId(id))), [false; 2]);
+}
+
+#[test]
 fn a_newcomer_counts_only_once_it_serves() {
     let mut site = Site::retaining(1, 10_000);
     site.fill(1, 50, 50_000);
