@@ -7,8 +7,8 @@ then need a grace period in which nodes reclaim their locks, as NFS has. We did 
 replaces the old set if nothing is in the way. Unlocking, and undoing a lock whose caller was interrupted, are the same order.
 Undoing with a plain unlock would have been wrong: an interrupted upgrade must leave the shared lock that was there before.
 
-**Waiters are not in the log.** A waiter watches its own node's rows, and tries again when the way looks clear. So cancelling needs
-no message, and a dead node leaves no queue. The price is that waiters are in no order, and deadlocks are not detected.
+**Waiters were not in the log at first.** Each watched its own node's rows, and tried again when the way looked clear. So cancelling needed
+no message, and a dead node left no queue. But every unlock brought an order from every waiter, and whoever was nearest won. They now [have a queue](#the-queue). Deadlocks are not detected.
 
 **A silent node loses its locks after about 10 s**, and a restarted one at once. So does one that answers but cannot apply the log,
 as on a disk that is kept full: at first it counted as present, and kept its locks and drafts for ever. The leader counts missed roll calls instead of
@@ -37,3 +37,25 @@ Now the node knows who made each change (`fs/src/lost_locks.rs`).
 - **Staged writes** remember their programs, and are thrown away before anybody opens the file or is granted a lock, and before the lost lock is given up.
 - **`O_EXCL`.** Keeping a silent node's unsaved files would show an empty file for as long as the node was dead, and refusing all their saves would fail a `cp` for
   a mere pause. So they are still dropped, and count as a lost lock only from the moment that somebody takes the name.
+
+## The queue
+
+A refused order leaves its waiter in a row for that file. Each node reads the row once for all its waiters, and wakes only those whose turn it is (`locks/queue.rs`). So a turn costs three orders, however
+many wait: join, take and unlock. Below, processes on three nodes raise a counter under an exclusive lock for 8 s. One run each, on four cores of a loaded machine, lightly optimised. Every count was exact.
+
+| Processes | `flock`, turns a second | Longest wait | Turns each | `fcntl`, turns a second | Longest wait |
+|---|---|---|---|---|---|
+| 3 | 39 → 39 | 0.28 → 0.12 s | 94 to 128 → 105 to 106 | 38 → 46 | 0.35 → 0.12 s |
+| 30 | 30 → 41 | 4.5 → 0.94 s | 3 to 16 → 11 to 12 | 28 → 46 | 5.0 → 0.80 s |
+| 300 | 13 → 40 | 28 → 8.1 s | 1 to 3 → 1 to 2 | 14 → 49 | 27 → 6.9 s |
+
+The longest wait is now one round of the queue. These were weighed, and not built:
+
+| Option | Why not |
+|---|---|
+| Strict order, so that a reader waits behind a waiting writer | A script that holds a shared lock and starts another that takes one would deadlock. On Linux it does not. |
+| The unlock grants the next waiter's lock | It saves a round. But a node would then hold locks that it has not heard of, and a dead waiter would hold one for 10 s. |
+| A row for each waiter | Each scan would step over the tombstones of all earlier waiters. One row is rewritten whole instead, hence the limit of 1,024. |
+| A queue in each node alone | Three nodes would still race, and the leader would win. |
+
+Nothing relies on the queue for exclusion, or for progress: a node that does not take its turn in 2 s is struck from it by the next waiter's node.

@@ -69,6 +69,7 @@ struct Shared {
     log: SiteLog,
     published: Arc<changes::Published>,
     holdings: locks::Holdings,
+    usher: locks::Usher,
     leases: leases::Leases,
     keeper: bytes::Keeper,
     jury: Arc<poison::Jury>,

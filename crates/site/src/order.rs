@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bytes::{Cargo, note_thinned, release_history};
 use crate::leases;
-use crate::locks::{self, Family, Fence, Holding, Lock, losses};
+use crate::locks::{self, Family, Fence, Holding, Lock, Queue, Ticket, Waiter, losses};
 use crate::poison::{self, StepId};
 use crate::voters;
 
@@ -62,6 +62,12 @@ pub(crate) enum Order {
     ThinnedHistory(Frontier),
     /// An administrator promises that no disk is put back unannounced, or takes that back.
     TrustDisks(bool),
+    /// Like [`Self::Hold`], but it gives way to earlier waiters. If it is refused, it has a place behind them.
+    HoldInTurn(Ino, Holding, Waiter),
+    /// A wait for a lock has been broken off.
+    LeaveQueue(Ino, Ticket),
+    /// A waiter has not taken its turn, so those of its node lose their places.
+    PassOver(Ino, Ticket),
 }
 
 /// The directories that a kernel has found under the names of a rename or `rmdir`. Another node may have moved them since.
@@ -135,7 +141,7 @@ pub(crate) enum Answer {
     Replica(Result<Reply, Refusal>),
     Granted(Life),
     InTheWay(Lock),
-    /// A fenced or unsynced command, or a step toward new voters was not carried out.
+    /// A fenced or unsynced command, a step toward new voters, or a lock out of its turn was not carried out.
     Refused,
     /// The order never entered the log.
     TooLarge,
@@ -192,6 +198,8 @@ pub(crate) enum Row {
     ThinnedHistory = 38,
     /// See [`Order::TrustDisks`].
     TrustDisks = 45,
+    /// Inode → who waits for locks on it.
+    Queue = 46,
 }
 
 impl Row {
@@ -338,14 +346,29 @@ impl Executor<'_> {
                 self.carry_out(index, stopwatch, at, command, true)
             }
             Order::Unsynced(_, ref command) => self.carry_out(index, stopwatch, at, command, false),
-            Order::Hold(file, ref place, ref holding) => {
-                match locks::replace(&mut self.txn, file, place.as_ref(), holding.clone()) {
-                    Ok(files) => {
-                        self.note_locks(at, files);
-                        Answer::Granted(self.live(index, by))
-                    }
-                    Err(lock) => Answer::InTheWay(lock),
+            Order::Hold(file, ref place, ref holding) => self.hold(index, at, file, place.as_ref(), holding),
+            Order::HoldInTurn(file, ref holding, ref waiter) => {
+                let queue = Queue::of(&self.txn, file);
+                let answer = match queue.is_ahead_of(&self.txn, waiter) {
+                    true => Answer::Refused,
+                    false => self.hold(index, at, file, waiter.place.as_ref(), holding),
+                };
+                match answer {
+                    Answer::Granted(_) => queue.leave(&mut self.txn, waiter.ticket),
+                    _ => queue.join(&mut self.txn, waiter),
                 }
+                self.live(index, by);
+                answer
+            }
+            Order::LeaveQueue(file, ticket) => {
+                Queue::of(&self.txn, file).leave(&mut self.txn, ticket);
+                self.effects.locks_changed = true;
+                Answer::Done
+            }
+            Order::PassOver(file, ticket) => {
+                Queue::of(&self.txn, file).pass_over(&mut self.txn, ticket);
+                self.effects.locks_changed = true;
+                Answer::Done
             }
             Order::LetGo => {
                 self.release(by, at);
@@ -391,6 +414,16 @@ impl Executor<'_> {
                 Answer::Done
             }
             Order::GiveUp { .. } | Order::Nothing => Answer::Done,
+        }
+    }
+
+    fn hold(&mut self, index: u64, at: Time, file: Ino, place: Option<&Place>, holding: &Holding) -> Answer {
+        match locks::replace(&mut self.txn, file, place, holding.clone()) {
+            Ok(files) => {
+                self.note_locks(at, files);
+                Answer::Granted(self.live(index, holding.node))
+            }
+            Err(lock) => Answer::InTheWay(lock),
         }
     }
 
@@ -468,6 +501,7 @@ impl Executor<'_> {
         if life(&self.txn, node).is_some() {
             self.txn.delete(Table::Host, Row::Life.key().number(node.0));
             voters::release(&mut self.txn, node);
+            Queue::release(&mut self.txn, node);
             losses::note_release(&mut self.txn, node);
             let held = self.held_by(node);
             let _ = self.run(at, &Command::NodeGone(node));

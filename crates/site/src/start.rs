@@ -122,6 +122,7 @@ impl Site {
             log,
             published,
             holdings: Default::default(),
+            usher: Default::default(),
             leases: Default::default(),
             keeper: Keeper::new(content),
             jury,
@@ -141,6 +142,7 @@ impl Site {
         site.spawn(site.clone().tend_reserve());
         site.spawn(site.clone().arrive(config.genesis, config.site, config.tenure));
         site.spawn(site.clone().offload());
+        site.spawn(site.clone().usher());
         Ok(site)
     }
 

@@ -2,10 +2,11 @@
 //!
 //! Only its own node ever adds to what an owner holds. So that node works out the new ranges, and the
 //! site log merely swaps them in if nothing is in the way. Locking, unlocking and undoing an abandoned
-//! lock are all that one order, and waiting is only trying again, so the log keeps no queue.
+//! lock are all that one order, and waiting is only trying again when the [queue] says so.
 
 mod limits;
 pub(crate) mod losses;
+mod queue;
 mod table;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,7 @@ use tokio::sync::{Mutex as Turn, OwnedMutexGuard, oneshot};
 use crate::order::{Answer, Life, Order, life};
 use crate::{Site, or_wait};
 pub use losses::Fence;
+pub(crate) use queue::{Queue, Ticket, Usher, Waiter};
 pub(crate) use table::{Holding, release, replace};
 
 /// The kinds of lock. As on Linux, none sees another.
@@ -134,9 +136,18 @@ struct OwnersTurn {
 /// A lock that its caller has not heard of yet. If it never does, the lock is undone.
 struct Grant(Option<(OwnersTurn, Holding)>);
 
+/// A wait that may have a place in its file's queue, and gives that up if it is broken off.
+struct Wait<'a>(&'a Site, Option<(Owner, Ticket)>);
+
 impl Site {
-    /// Takes `lock`, or returns one that is in its way. Afterwards [`Self::view`] is fresh.
+    /// Takes `lock`, or returns one that is in its way. It gives way to no waiter. Afterwards [`Self::view`] is fresh.
     pub async fn try_lock(&self, lock: Lock) -> Result<(), Lock> {
+        self.attempt(lock, None).await
+    }
+
+    async fn attempt(&self, lock: Lock, ticket: Option<Ticket>) -> Result<(), Lock> {
+        let waiter =
+            ticket.map(|ticket| Waiter { ticket, place: lock.place.clone(), asks: self.only(&lock) });
         let mut turn = self.turn_of((lock.file, lock.family, lock.owner)).await;
         // In a task of its own, which sees the order through even if this future is dropped.
         let (answer, answered) = oneshot::channel();
@@ -144,7 +155,7 @@ impl Site {
             let before = turn.holding.clone();
             let wanted =
                 Holding { pid: lock.pid, uid: lock.uid, ..before.with(&lock.range, Some(lock.mode)) };
-            let result = turn.replace(lock.place, wanted).await;
+            let result = turn.replace(lock.place, wanted, waiter).await;
             // As on Linux; otherwise two holders of a shared lock who both upgrade would wait for ever.
             if result.is_err() && lock.family == Family::Flock {
                 turn.reduce(before.with(&(0..=u64::MAX), None)).await;
@@ -154,11 +165,15 @@ impl Site {
         or_wait(answered.await).await.map(|mut grant| grant.0 = None)
     }
 
-    /// Takes `lock` once nothing is in its way. Waiters are in no order, and deadlocks are not detected.
+    /// Takes `lock` once nothing is in its way. Waiters go in the order of asking. Deadlocks are not detected.
     pub async fn lock(&self, lock: Lock) {
-        while self.try_lock(lock.clone()).await.is_err() {
+        let ticket = Ticket::draw();
+        let mut wait = Wait(self, Some(((lock.file, lock.family, lock.owner), ticket)));
+        while self.attempt(lock.clone(), Some(ticket)).await.is_err() {
+            self.until_called(lock.file, ticket).await;
             self.until_free(&lock).await;
         }
+        wait.1 = None;
     }
 
     /// Whether its user may hold as many ranges as there would be with `lock`, or with its range unlocked.
@@ -301,15 +316,24 @@ impl Site {
 }
 
 impl OwnersTurn {
-    async fn replace(&mut self, place: Option<Place>, wanted: Holding) -> Result<(), Lock> {
-        match self.site.submit(Order::Hold(self.owner.0, place, wanted.clone())).await {
+    async fn replace(
+        &mut self,
+        place: Option<Place>,
+        wanted: Holding,
+        waiter: Option<Waiter>,
+    ) -> Result<(), Lock> {
+        let order = match waiter {
+            Some(waiter) => Order::HoldInTurn(self.owner.0, wanted.clone(), waiter),
+            None => Order::Hold(self.owner.0, place, wanted.clone()),
+        };
+        match self.site.submit(order).await {
             Answer::Granted(life) => {
                 self.believe(wanted, Some(life));
                 Ok(())
             }
             Answer::InTheWay(lock) => Err(lock),
-            // Poison. As if somebody else held it all.
-            Answer::Replica(_) => Err(Lock {
+            // Not its turn, or poison. As if somebody else held it all.
+            Answer::Refused | Answer::Replica(_) => Err(Lock {
                 file: self.owner.0,
                 place: None,
                 family: wanted.family,
@@ -325,7 +349,7 @@ impl OwnersTurn {
 
     /// Nothing is in the way of holding less, unless the locks were lost already.
     async fn reduce(&mut self, less: Holding) {
-        if less != *self.holding && self.replace(None, less.clone()).await.is_err() {
+        if less != *self.holding && self.replace(None, less.clone(), None).await.is_err() {
             self.believe(less, None);
         }
     }
@@ -351,10 +375,23 @@ impl Drop for OwnersTurn {
     }
 }
 
+impl Drop for Wait<'_> {
+    fn drop(&mut self) {
+        let (site, Some((owner @ (file, ..), ticket))) = (self.0.clone(), self.1) else { return };
+        self.0.spawn(async move {
+            // Its last attempt may still be in the log.
+            drop(site.turn_of(owner).await);
+            if Queue::of(&site.view(), file).find(ticket).is_some() {
+                site.submit(Order::LeaveQueue(file, ticket)).await;
+            }
+        });
+    }
+}
+
 impl Drop for Grant {
     fn drop(&mut self) {
         if let Some((mut turn, before)) = self.0.take() {
-            turn.site.clone().spawn(async move { drop(turn.replace(None, before).await) });
+            turn.site.clone().spawn(async move { drop(turn.replace(None, before, None).await) });
         }
     }
 }

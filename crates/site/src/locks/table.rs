@@ -59,7 +59,7 @@ impl Holding {
         (self.node, self.family, self.owner) == (other.node, other.family, other.owner)
     }
 
-    fn blocks(&self, wanted: &Self) -> Option<&(RangeInclusive<u64>, Mode)> {
+    pub(super) fn blocks(&self, wanted: &Self) -> Option<&(RangeInclusive<u64>, Mode)> {
         let others = self.family == wanted.family && !self.has_owner_of(wanted);
         self.ranges.iter().filter(|_| others).find(|(held, held_mode)| {
             let after =
@@ -83,6 +83,11 @@ struct Entry {
 
 fn entries(rows: &dyn Rows, file: Ino) -> Vec<Entry> {
     load(rows, Table::Host, Row::Locks.key().number(file.0)).unwrap_or_default()
+}
+
+/// All that counts for `file`.
+pub(super) fn holdings(rows: &dyn Rows, file: Ino) -> Vec<Holding> {
+    entries(rows, file).into_iter().map(|entry| entry.holding).collect()
 }
 
 /// Returns whether any program holds a lock on the file.
@@ -215,8 +220,7 @@ impl crate::View {
 
     /// The programs that hold locks on `file`, each once.
     pub fn lock_holders(&self, file: Ino) -> Vec<Holder> {
-        let holdings = entries(self, file).into_iter().map(|entry| entry.holding);
-        let of_programs = holdings.filter(|held| held.family < Family::RightOfWay);
+        let of_programs = holdings(self, file).into_iter().filter(|held| held.family < Family::RightOfWay);
         let mut holders: Vec<_> =
             of_programs.map(|Holding { node, uid, pid, .. }| Holder { node, uid, pid }).collect();
         holders.sort();

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use futures_util::FutureExt;
 use hawser_site::testing::{Group, until};
 use hawser_site::{Family, Lock, Mode};
+use tokio::task::JoinHandle;
 
 use super::*;
 
@@ -18,6 +19,85 @@ fn posix(range: RangeInclusive<u64>, mode: Mode) -> Lock {
 
 fn flock(mode: Mode) -> Lock {
     Lock { family: Family::Flock, ..posix(ALL, mode) }
+}
+
+/// Has `lock` waited for, and returns once that has its place in the queue.
+async fn queue_for(
+    site: &Site,
+    lock: Lock,
+    then: impl Future<Output = ()> + Send + 'static,
+) -> JoinHandle<()> {
+    let (before, waiter) = (site.confirmed().await.lock_waiters(FILE), site.clone());
+    let task = tokio::spawn(async move {
+        waiter.lock(lock).await;
+        then.await
+    });
+    until("it waits", async || site.view().lock_waiters(FILE) > before).await;
+    task
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn waiters_on_all_nodes_get_the_lock_in_order() {
+    const WAITERS: u64 = 60;
+    let group = Group::start(3).await;
+    let (first, (got, mut order)) = (group.site(0), tokio::sync::mpsc::unbounded_channel());
+    first.lock(flock(Mode::Exclusive)).await;
+    for owner in 2..2 + WAITERS {
+        let (site, got) = (group.site((owner * owner / 4 % 3) as usize), got.clone());
+        queue_for(&site.clone(), Lock { owner, ..flock(Mode::Exclusive) }, async move {
+            got.send(owner).unwrap();
+            site.unlock(FILE, Family::Flock, owner, ALL).await;
+        })
+        .await;
+    }
+    // Whoever unlocks and asks again at once comes last.
+    first.unlock(FILE, Family::Flock, 1, ALL).await;
+    soon(first.lock(flock(Mode::Exclusive))).await;
+    assert_eq!(Vec::from_iter(std::iter::from_fn(|| order.try_recv().ok())), Vec::from_iter(2..2 + WAITERS));
+    assert_eq!(first.view().lock_waiters(FILE), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nobody_queues_behind_a_waiter_that_is_blocked_or_wants_other_bytes() {
+    let group = Group::start(3).await;
+    let [a, b, c] = [0, 1, 2].map(|node| group.site(node));
+    a.lock(posix(0..=9, Mode::Shared)).await;
+    let writer = queue_for(&b, posix(0..=19, Mode::Exclusive), async {}).await;
+    // The holder may need these before it can let go.
+    soon(a.lock(posix(10..=19, Mode::Exclusive))).await;
+    soon(c.lock(posix(0..=9, Mode::Shared))).await;
+    soon(c.lock(posix(20..=29, Mode::Exclusive))).await;
+    assert_eq!(c.view().lock_waiters(FILE), 1);
+    a.unlock(FILE, Family::Posix, 1, ALL).await;
+    c.unlock(FILE, Family::Posix, 1, 0..=9).await;
+    soon(writer).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_waiter_that_gives_up_stalls_or_dies_holds_nobody_up() {
+    let mut group = Group::start(3).await;
+    let [a, b] = [0, 1].map(|node| group.site(node));
+    let waiters =
+        async |count| until("the queue is as long", async || a.view().lock_waiters(FILE) == count).await;
+    a.lock(flock(Mode::Exclusive)).await;
+    queue_for(&b, flock(Mode::Exclusive), async {}).await.abort();
+    waiters(0).await;
+
+    // Its node is well, and is never given up.
+    let mut stalled = Box::pin(b.lock(flock(Mode::Exclusive)));
+    tokio::select! {
+        () = &mut stalled => panic!("the lock is held"),
+        () = waiters(1) => {}
+    }
+    a.unlock(FILE, Family::Flock, 1, ALL).await;
+    soon(a.lock(flock(Mode::Exclusive))).await;
+    a.unlock(FILE, Family::Flock, 1, ALL).await;
+    soon(stalled).await;
+
+    let _dead = queue_for(&group.site(2), flock(Mode::Exclusive), async {}).await;
+    waiters(1).await;
+    group.stop(2).await;
+    waiters(0).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
