@@ -22,6 +22,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [No outcome widens access](private-work.md)
 - [Saves whose file is no longer shown](saves-without-a-file.md)
 - [A limit on depth](depth.md)
+- [Merging large folders without stopping the site](large-merges.md)
 - [Names: case, length, and the bare mount point](names.md)
 
 ## Logs and sites

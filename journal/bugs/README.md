@@ -24,7 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 
-## Fixed (482)
+## Fixed (483)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -226,6 +226,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [merged-version-passes-for-own](merged-version-passes-for-own.md): A stale editor replaced a version that two sites had chosen
 - [merging-drops-administrators-attributes](merging-drops-administrators-attributes.md): Merging dropped one side's `trusted.` and `security.` attributes
 - [merging-drops-attributes](merging-drops-attributes.md): Merging equal files or directories dropped one side's extended attributes
+- [merging-large-folders-stalls-sites](merging-large-folders-stalls-sites.md): Merging two large folders stopped all saves
 - [mount-over-data-directory-hangs](mount-over-data-directory-hangs.md): A node that was mounted over its own data hung
 - [move-over-a-file-deletes-its-copy](move-over-a-file-deletes-its-copy.md): Moving an old file over a name deleted a conflict copy of that name
 - [move-over-a-file-hides-its-name](move-over-a-file-hides-its-name.md): After `mv new old`, a site that lacked the new bytes showed neither

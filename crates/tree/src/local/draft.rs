@@ -95,7 +95,9 @@ impl View<'_> {
 
     /// Whether anything waits for time to pass.
     pub fn needs_ticks(&self) -> bool {
-        self.header.totals.timed_drafts > 0 || self.header.clock_ms < self.header.new_until_ms
+        self.header.totals.timed_drafts > 0
+            || self.header.clock_ms < self.header.new_until_ms
+            || self.is_dating()
     }
 
     /// What the next entry may say of the drafts.
@@ -284,6 +286,7 @@ impl Tree<'_> {
     /// Lets time pass, and seals the drafts that fall due.
     pub fn tick(&mut self, elapsed_ms: u64, journal: &mut dyn Journal) {
         self.note_stopwatch();
+        self.go_on_dating(elapsed_ms);
         for id in self.advance_clock(elapsed_ms) {
             let Some(Draft { timer, is_in_doubt, .. }) = self.view().draft(id) else { continue };
             match timer.and_then(|timer| Some((timer, timer.vacated.filter(|it| self.has_stalled(*it))?))) {

@@ -67,6 +67,61 @@ fn commands_read_as_many_rows_among_five_thousand_files_as_among_ten() {
     assert_eq!(reads(5_000), reads(10));
 }
 
+/// Two folders with so many `files` each merge, and every tenth file differs. Returns the most rows that a command reads.
+fn reads_of_merging(files: usize) -> u64 {
+    let (mut site, mut primary) = (Replica::new(VICTIM), Replica::new(PRIMARY));
+    let find =
+        |site: &Replica, dir, name| View::new(&site.rows).lookup(dir, &Name::new(name).unwrap()).unwrap().ino;
+    let call = |site: &mut Replica, call| {
+        site.execute(&Command::Call { uid: 0, call }).unwrap();
+        site.execute(&Command::Seal).unwrap();
+    };
+    let create = |at, body| Call::Create { at, body, attrs: Attrs::default(), held_by: None, basis: None };
+    for (site, top) in [(&mut site, "ours"), (&mut primary, "theirs")] {
+        call(site, create(at(Ino::ROOT, top), Body::Directory));
+        call(site, create(at(find(site, Ino::ROOT, top), "deck"), Body::Directory));
+        let deck = find(site, find(site, Ino::ROOT, top), "deck");
+        for file in 0..files {
+            let text = if file % 10 == 0 { top } else { "the same" };
+            call(site, create(at(deck, &file.to_string()), Body::File(content(text))));
+        }
+    }
+    site.trade(&mut primary);
+    site.execute(&Command::Land(View::new(&site.rows).wants(None).map(|want| want.seen).collect())).unwrap();
+    for (site, top) in [(&mut site, "ours"), (&mut primary, "theirs")] {
+        let (from, to, mode) = (at(Ino::ROOT, top), at(Ino::ROOT, "archive"), RenameMode::Replace);
+        call(site, Call::Rename { from, to, mode, basis: None, remover: None, just_closed: false });
+    }
+
+    const MERGED_AT: Time = Time(1);
+    let said = site.clone().trade(&mut primary).into_iter();
+    let mut commands =
+        said.filter_map(|said| if let Message::Batch(it) = said { Some(Command::ingest(it)) } else { None });
+    let mut most = 0;
+    while let Some(command) = commands
+        .next()
+        .or_else(|| View::new(&site.rows).needs_ticks().then_some(Command::Tick { elapsed_ms: 50 }))
+    {
+        let rows = Metered::new(&site.rows);
+        let executed = execute(&rows, MERGED_AT, &command);
+        most = most.max(rows.reads());
+        site.rows.apply(executed.changes);
+    }
+    let view = View::new(&site.rows);
+    let listed =
+        view.list(find(&site, find(&site, Ino::ROOT, "archive"), "deck"), None, usize::MAX).unwrap().names;
+    let items = Vec::from_iter(listed.iter().map(|it| view.stat(it.ino).unwrap()));
+    assert_eq!(items.len(), files + files / 10);
+    assert!(items.iter().all(|item| item.is_copy == (item.ctime == MERGED_AT)));
+    most
+}
+
+#[test]
+fn folders_merge_in_slices_and_only_the_copies_get_a_new_change_time() {
+    let (small, large) = (reads_of_merging(1_000), reads_of_merging(4_000));
+    assert!(large < small + small / 4, "{large} rows against {small}");
+}
+
 #[test]
 fn notices_that_repeat_or_skip_cost_no_more_reads_than_one() {
     let mut site = Replica::new(VICTIM);
