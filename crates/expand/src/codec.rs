@@ -2,14 +2,18 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::guarded;
+use crate::order::Order;
 use crate::zlib::{Deflater, Settings};
+use crate::{dwg, guarded};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Codec {
     Zlib(Settings),
     /// Deflate, with the places where it differs from a prediction.
     Preflate(Vec<u8>),
+    Scatter(Order),
+    DwgMasks,
+    DwgPage,
 }
 
 impl Codec {
@@ -21,6 +25,9 @@ impl Codec {
                 Some(packed)
             }
             Self::Preflate(corrections) => preflate_rs::recreate_whole_deflate_stream(text, corrections).ok(),
+            Self::Scatter(order) => order.scatter(text),
+            Self::DwgMasks => Some(dwg::toggle_masks(text)),
+            Self::DwgPage => dwg::pack(text),
         })
     }
 

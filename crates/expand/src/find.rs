@@ -1,27 +1,94 @@
 //! Says where a stream may start. It only guesses: unpacking decides.
 
+use crate::zlib::{Inflater, Stop};
+use crate::{dwg, ole, png};
+
+/// What may start at some place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sign {
+    /// After a header of this length.
+    Deflate(usize),
+    Png,
+    Ole,
+    Dwg,
+    DwgPage,
+}
+
 /// Whether a file that starts so is likely to hold streams.
 pub fn is_known(head: &[u8]) -> bool {
-    const MAGIC: [&[u8]; 4] = [b"PK\x03\x04", b"\x1f\x8b\x08", b"%PDF-", b"3D Geometry File"];
-    MAGIC.iter().any(|magic| head.starts_with(magic))
-        || (0..head.len()).any(|at| is_dynamic_block(&head[at..]) && inflates(&head[at..]))
+    const MAGICS: [&[u8]; 3] = [b"PK\x03\x04", b"%PDF-", b"3D Geometry File"];
+    MAGICS.iter().any(|magic| head.starts_with(magic)) || sign(head).is_some() || has_bare_streams(head)
 }
 
-fn inflates(mut data: &[u8]) -> bool {
-    let mut text = Vec::new();
-    crate::zlib::Inflater::new().inflate(&mut data, &mut text, 1) != crate::zlib::Stop::Invalid
-        && text.len() > 64
+/// Whether the file that starts so is unpacked only if all of it is in memory.
+pub fn is_container(head: &[u8]) -> bool {
+    matches!(sign(head), Some(Sign::Ole | Sign::Dwg))
 }
 
-/// How far into `data` a deflate stream may start, going by what `data` starts with.
-#[inline]
-pub fn deflate(data: &[u8]) -> Option<usize> {
-    match data {
-        [b'P', b'K', 3, 4, _, _, _, _, 8, 0, ..] => Some(30 + u16_at(data, 26)? + u16_at(data, 28)?),
-        [0x1f, 0x8b, 8, flags @ 0..32, ..] => gzip_header(data, *flags),
-        [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..] => Some(2),
-        _ => is_dynamic_block(data).then_some(0),
+/// Whether streams with no header that we know are worth looking for, which is slow. SolidWorks has them.
+pub fn has_bare_streams(head: &[u8]) -> bool {
+    let head = &head[..head.len().min(crate::HEAD_BYTES)];
+    let inflates = |mut data: &[u8]| {
+        let mut text = Vec::new();
+        let stop = Inflater::new().inflate(&mut data, &mut text, 1);
+        stop != Stop::Invalid && text.len() > 64
+    };
+    !head.starts_with(b"PK")
+        && sign(head).is_none()
+        && (0..head.len()).any(|at| is_dynamic_block(&head[at..]) && inflates(&head[at..]))
+}
+
+/// The first sign in `data` that starts within `range`.
+pub fn next(data: &[u8], range: std::ops::Range<usize>, bare: bool) -> Option<(usize, Sign)> {
+    if bare {
+        let bare_sign = |data| is_dynamic_block(data).then_some(Sign::Deflate(0));
+        return range
+            .into_iter()
+            .find_map(|at| Some((at, sign(&data[at..]).or_else(|| bare_sign(&data[at..]))?)));
     }
+    range
+        .clone()
+        .step_by(BLOCK)
+        .filter(|start| data[*start..].first_chunk().is_none_or(may_have_sign))
+        .find_map(|start| (start..range.end.min(start + BLOCK)).find_map(|at| Some((at, sign(&data[at..])?))))
+}
+
+const BLOCK: usize = 64;
+
+/// Looks at the first two bytes of each sign, in a way that the compiler turns into vector instructions.
+fn may_have_sign(block: &[u8; BLOCK + 1]) -> bool {
+    let mut found = false;
+    for at in 0..BLOCK {
+        let (first, second) = (block[at], block[at + 1]);
+        found |= (first == b'P') & (second == b'K')
+            | (first == 0x1f) & (second == 0x8b)
+            | (first == 0x78) & ((second == 0x01) | (second == 0x5e) | (second == 0x9c) | (second == 0xda))
+            | (first == 0x89) & (second == b'P')
+            | (first == 0xd0) & (second == 0xcf)
+            | (first == b'A') & (second == b'C')
+            | (first == 0x3b) & (second < 0x0f);
+    }
+    found
+}
+
+#[inline]
+fn sign(data: &[u8]) -> Option<Sign> {
+    match data {
+        [b'P', b'K', 3, 4, _, _, _, _, 8, 0, ..] => {
+            Some(Sign::Deflate(30 + u16_at(data, 26)? + u16_at(data, 28)?))
+        }
+        [0x1f, 0x8b, 8, flags @ 0..32, ..] => gzip_header(data, *flags).map(Sign::Deflate),
+        [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..] => Some(Sign::Deflate(2)),
+        [0x89, ..] if data.starts_with(png::MAGIC) => Some(Sign::Png),
+        [0xd0, ..] if data.starts_with(ole::MAGIC) => Some(Sign::Ole),
+        [b'A', b'C', ..] if dwg::MAGICS.iter().any(|magic| data.starts_with(magic)) => Some(Sign::Dwg),
+        [0x3b, ..] if dwg::body(data).is_some() => Some(Sign::DwgPage),
+        _ => None,
+    }
+}
+
+pub fn u32_at(data: &[u8], at: usize) -> Option<usize> {
+    Some(u32::from_le_bytes(*data.get(at..)?.first_chunk()?) as usize)
 }
 
 pub fn u16_at(data: &[u8], at: usize) -> Option<usize> {

@@ -14,11 +14,15 @@
 
 mod codec;
 mod deflate;
+mod dwg;
 mod find;
 mod form;
 mod kept;
 pub mod limits;
 mod long;
+mod ole;
+mod order;
+mod png;
 mod walk;
 mod window;
 mod zlib;

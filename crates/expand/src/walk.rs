@@ -1,17 +1,24 @@
 //! Goes through a file and the streams in it. Every byte is written once: as it is, or as part of a stream's text.
 
 use std::io::{self, Read, Write};
+use std::ops::Range;
 
+use crate::codec::Codec;
 use crate::deflate::Guesser;
+use crate::find::{self, Sign};
 use crate::form::{Step, Writer};
 use crate::kept::{Flags, Shared, Streams};
 use crate::long::Unpacker;
+use crate::order::Order;
 use crate::window::Window;
 use crate::zlib::{Inflater, Stop};
-use crate::{Expanded, find, guarded, limits};
+use crate::{Expanded, HEAD_BYTES, dwg, guarded, limits, ole, png};
 
 /// A shorter stream gains less than its recipe costs.
 const LEAST_BYTES: usize = 48;
+
+/// What each attempt counts against the allowance, besides what it unpacks.
+const ATTEMPT_BYTES: u64 = 256;
 
 pub enum Goal<'a, 'old> {
     List(&'a mut Streams),
@@ -28,6 +35,21 @@ pub struct Walk<'a, 'old> {
     /// How much has been unpacked, in vain or not.
     spent: u64,
     opened: u64,
+    has_bare_streams: bool,
+    is_at_start: bool,
+}
+
+struct Stream {
+    packed: Range<usize>,
+    text: Vec<u8>,
+    /// Nothing for deflate, where finding it is the costly part.
+    codec: Option<Codec>,
+}
+
+enum Found {
+    Stream(Stream),
+    /// After a header of this length.
+    Long(usize),
 }
 
 /// Why a search stopped, and how far it had come.
@@ -39,11 +61,26 @@ enum Searched {
 impl<'a, 'old> Walk<'a, 'old> {
     pub fn new(goal: Goal<'a, 'old>, out: &'a mut dyn Write) -> Self {
         let out = Writer::new(out, matches!(goal, Goal::Form(_)));
-        Self { goal, out, inflater: Inflater::new(), guesser: Guesser::new(), read: 0, spent: 0, opened: 0 }
+        Self {
+            goal,
+            out,
+            inflater: Inflater::new(),
+            guesser: Guesser::new(),
+            read: 0,
+            spent: 0,
+            opened: 0,
+            has_bare_streams: false,
+            is_at_start: true,
+        }
     }
 
     pub fn file(mut self, file: &mut dyn Read) -> io::Result<Expanded> {
         let mut window = Window::new(file);
+        window.fill(HEAD_BYTES)?;
+        self.has_bare_streams = find::has_bare_streams(window.rest());
+        if find::is_container(window.rest()) {
+            window.fill(limits::WHOLE_BYTES)?;
+        }
         loop {
             window.fill(2 * limits::AHEAD_BYTES)?;
             self.read = window.read;
@@ -52,13 +89,14 @@ impl<'a, 'old> Walk<'a, 'old> {
                 break;
             }
             let until = if window.has_ended() { data.len() } else { data.len() - limits::AHEAD_BYTES };
-            match self.search(data, until, 0)? {
+            match self.search(data, 0..until, 0)? {
                 Searched::To(end) => window.advance(end),
                 Searched::LongStreamAt(start) => {
                     window.advance(start);
                     self.long_stream(&mut window)?;
                 }
             }
+            self.is_at_start = false;
         }
         self.out.flush()?;
         let Writer { bytes: form_bytes, recipe_bytes, .. } = self.out;
@@ -76,35 +114,77 @@ impl<'a, 'old> Walk<'a, 'old> {
         (limits::FREE_BYTES + limits::EXPANSION * self.read).saturating_sub(self.spent) as usize
     }
 
-    /// Writes `data` with the streams that start before `until`.
-    fn search(&mut self, data: &[u8], until: usize, depth: usize) -> io::Result<Searched> {
-        let (mut written, mut at, mut text) = (0, 0, Vec::new());
-        while at < until && depth < limits::DEPTH {
-            let start = find::deflate(&data[at..]).map(|header| at + header);
-            at += 1;
-            let Some(start) = start.filter(|start| *start < data.len()) else { continue };
-            let (mut rest, limit) = (&data[start..], self.allowance().min(limits::TEXT_BYTES));
-            text.clear();
-            self.inflater.reset();
-            let stop = self.inflater.inflate(&mut rest, &mut text, limit);
-            let packed = &data[start..data.len() - rest.len()];
-            self.spent += text.len().max(packed.len()) as u64;
-            let is_long = text.len() >= limits::TEXT_BYTES || packed.len() >= limits::AHEAD_BYTES / 2;
-            if stop == Stop::End && packed.len() >= LEAST_BYTES {
-                self.out.text(&data[written..start])?;
-                self.stream(packed, &text, depth)?;
-                at = start + packed.len();
-                written = at;
-            } else if stop == Stop::More && is_long && depth == 0 {
-                self.out.text(&data[written..start])?;
-                return Ok(Searched::LongStreamAt(start));
+    /// Writes `data` with the streams that start within `range`.
+    fn search(&mut self, data: &[u8], mut range: Range<usize>, depth: usize) -> io::Result<Searched> {
+        let mut written = 0;
+        while depth < limits::DEPTH
+            && self.allowance() > 0
+            && let Some((at, sign)) = find::next(data, range.clone(), depth == 0 && self.has_bare_streams)
+        {
+            range.start = at + 1;
+            let is_first = at == 0 && (depth > 0 || self.is_at_start);
+            match guarded(|| self.unpack(&data[at..], sign, is_first)) {
+                Some(Found::Stream(stream)) if stream.packed.len() >= LEAST_BYTES => {
+                    self.out.text(&data[written..at + stream.packed.start])?;
+                    written = at + stream.packed.end;
+                    range.start = written;
+                    self.stream(&data[at..][stream.packed], &stream.text, stream.codec, depth)?;
+                }
+                Some(Found::Long(header)) if depth == 0 => {
+                    self.out.text(&data[written..at + header])?;
+                    return Ok(Searched::LongStreamAt(at + header));
+                }
+                _ => {}
             }
         }
-        self.out.text(&data[written..until.max(written)])?;
-        Ok(Searched::To(until.max(written)))
+        self.out.text(&data[written..range.end.max(written)])?;
+        Ok(Searched::To(range.end.max(written)))
     }
 
-    fn stream(&mut self, packed: &[u8], text: &[u8], depth: usize) -> io::Result<()> {
+    /// What `data` starts with. A container that does not state its length is opened only if it `is_first`.
+    fn unpack(&mut self, data: &[u8], sign: Sign, is_first: bool) -> Option<Found> {
+        let gathered =
+            |length, order: Order| Some((0..length, order.gather(&data[..length])?, Codec::Scatter(order)));
+        let is_whole = is_first && data.len() <= limits::WHOLE_BYTES;
+        self.spent += ATTEMPT_BYTES;
+        let (packed, text, codec) = match sign {
+            Sign::Deflate(header) => return self.inflate(data, header),
+            Sign::Png => {
+                png::order(data, &mut self.spent).and_then(|(length, order)| gathered(length, order))?
+            }
+            Sign::Ole if is_whole => gathered(data.len(), ole::order(data)?)?,
+            Sign::Dwg if is_whole => (0..data.len(), dwg::toggle_masks(data), Codec::DwgMasks),
+            Sign::Ole | Sign::Dwg => return None,
+            Sign::DwgPage => {
+                let body = dwg::body(data)?;
+                self.spent += dwg::MOST_TEXT as u64;
+                let text = dwg::unpack(&data[body.clone()])?;
+                self.spent -= dwg::MOST_TEXT as u64;
+                (body, text, Codec::DwgPage)
+            }
+        };
+        self.spent += text.len() as u64;
+        Some(Found::Stream(Stream { packed, text, codec: Some(codec) }))
+    }
+
+    fn inflate(&mut self, data: &[u8], header: usize) -> Option<Found> {
+        let (mut rest, limit) = (data.get(header..)?, self.allowance().min(limits::TEXT_BYTES));
+        let mut text = Vec::new();
+        self.inflater.reset();
+        let stop = self.inflater.inflate(&mut rest, &mut text, limit);
+        let packed = header..data.len() - rest.len();
+        self.spent += text.len().max(packed.len()) as u64;
+        let is_long = text.len() >= limits::TEXT_BYTES || packed.len() >= limits::AHEAD_BYTES / 2;
+        match stop {
+            Stop::End => Some(Found::Stream(Stream { packed, text, codec: None })),
+            Stop::More if is_long => Some(Found::Long(header)),
+            _ => None,
+        }
+    }
+
+    fn stream(&mut self, packed: &[u8], text: &[u8], codec: Option<Codec>, depth: usize) -> io::Result<()> {
+        // A container's text starts with the same sign as the container.
+        let is_container = matches!(codec, Some(Codec::Scatter(_) | Codec::DwgMasks));
         let codec = match &mut self.goal {
             Goal::List(streams) => {
                 streams.add(packed, depth);
@@ -115,8 +195,11 @@ impl<'a, 'old> Walk<'a, 'old> {
                 _ => None,
             },
             Goal::Form(shared) => {
-                let codec =
-                    guarded(|| if shared.keeps(packed) { None } else { self.guesser.explain(packed, text) });
+                let codec = guarded(|| match codec {
+                    _ if shared.keeps(packed) => None,
+                    Some(codec) => codec.checked(text, packed),
+                    None => self.guesser.explain(packed, text),
+                });
                 if codec.is_none() {
                     return self.out.text(packed);
                 }
@@ -124,8 +207,11 @@ impl<'a, 'old> Walk<'a, 'old> {
                 codec
             }
         };
-        self.opened += if depth == 0 { packed.len() as u64 } else { 0 };
-        self.search(text, text.len(), depth + 1)?;
+        let opened = self.opened;
+        self.search(text, usize::from(is_container)..text.len(), depth + 1)?;
+        if !is_container {
+            self.opened = opened + packed.len() as u64;
+        }
         codec.map_or(Ok(()), |codec| self.out.step(&Step::Close(codec)))
     }
 
