@@ -8,6 +8,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [The main job, and the number that measures it](main-job.md)
 - [What we took from Bayou, Coda and Ficus](bayou-coda-ficus.md)
 - [The baseline](baseline.md)
+- [The figures of the first releases](first-figures.md)
 - [What the fixes since 0e48e28 cost](costs.md)
 
 ## Conflicts and saves

@@ -47,7 +47,7 @@ and a last request that is sent twice, are guesses. So 64 KiB stays: it is the l
 
 ## An index of hundreds of millions
 
-`hawser-bench blobs` fills a store with tiny blobs, kills it, and opens it again. [The figures](../docs/performance.md#the-content-store-at-scale)
+`hawser-bench blobs` fills a store with tiny blobs, kills it, and opens it again. [The figures](first-figures.md#the-content-store-at-scale)
 go to 30 million; nothing was run at 610 million.
 
 - **The index collapsed at about a million blobs**, and no test had that many. The first run did not reach 8 million in 170 s; it had

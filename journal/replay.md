@@ -5,7 +5,7 @@
 A vessel returns with 200,000 tentative operations, and a million commits go in front of them. Undoing and redoing everything
 for each batch is billions of steps, and the site must answer calls meanwhile. The target is 15 s for the whole exchange on an
 unshaped link, which is 80,000 entries a second, and no call held up for 250 ms. **The first is missed.**
-[docs/performance.md](../docs/performance.md#replay) has the figures and their commands.
+[first-figures.md](first-figures.md#replay) has the figures and their commands.
 
 Every time here is from a machine with a load of 130 to 330 on 32 cores. The timed parts had seven cores to themselves, but not
 the caches or the memory bus. All are single runs, so only large differences mean anything.

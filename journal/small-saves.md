@@ -22,7 +22,7 @@ A save is now one durable round and three syncs. These were measured together, n
 
 ## It gained less than I expected
 
-I expected under 3 ms, and got 4.2 from 5.7 ([figures](../docs/performance.md#local-speed)). I had counted syncs, and they were not the cost.
+I expected under 3 ms, and got 4.2 from 5.7 ([figures](first-figures.md#local-speed)). I had counted syncs, and they were not the cost.
 On the shared machine one node on a disk in memory took 1.2 ms at best, and three took 4.0. My next guess was that the kernel packed all
 three onto one processor, which a profile did show; but with cores of their own and disks in memory they still took 4.7 ms. A trace of
 one save, on a leader, in µs:
@@ -66,6 +66,6 @@ its time, so that a busy office still catches up. The applier commits what peopl
 A slice used to be one batch. But a primary that is keeping up sends a commit or two in each, so under steady saves on starved cores a site
 took in its commits more slowly than it saved: 4,000 entries were tentative after 90 s. Small batches now share a slice, and the same test showed 24.
 
-Saves at p99 are [1.5 to 1.9 times quiet](../docs/performance.md#during-catch-up), so the target is still missed. A save that arrives during a slice
+Saves at p99 are [1.5 to 1.9 times quiet](first-figures.md#during-catch-up), so the target is still missed. A save that arrives during a slice
 waits for the rest of it, and a batch cannot be cut finer than its signature. The rest of the tail was [traced later](stalls.md). The benchmark
 itself was part of the earlier figures: it ran `zstd -19` for its floors during the catch-up, and timed quiet opens from the page cache.

@@ -1,7 +1,7 @@
 # Thirty million files
 
 The targets: 250 bytes of metadata a file, 2 GB of memory, back within 5 s of `kill -9`, and no slower than at 300,000.
-[docs/performance.md](../docs/performance.md#thirty-million-files) has the results. Times here are from a machine with a load of
+[first-figures.md](first-figures.md#thirty-million-files) has the results. Times here are from a machine with a load of
 130 to 340 on 32 cores.
 
 ## A tree that is fair, and fits
