@@ -401,5 +401,5 @@ The first runs of `--network`, with a debug build, at a load of up to 337.
 
 | Commit | Seed | Kind | Verdict |
 |---|---|---|---|
-| 4be6a3e | 4101 | network | P20: a needless copy of a backup, like [that known one](bugs/lone-writers-backup-gets-a-copy.md). Not traced |
+| 4be6a3e | 4101 | network | P20: a needless copy of a backup, like [that known one](bugs/lone-writers-backup-gets-a-copy.md). Traced there |
 | | 4102 | network | Held |

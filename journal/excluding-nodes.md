@@ -51,3 +51,19 @@ An open with `O_DIRECTORY`, as for a listing, and any open in a site of one node
 
 Left over are [other programs' locks](bugs/programs-directory-lock-holds-on-one-node.md), and [a refusal of a free lock](bugs/free-directory-lock-is-refused.md).
 `flock` cannot try for an exclusive lock without letting go of a shared one, so a shared stand-in is missing between two system calls of the gate.
+
+## A second tester
+
+Somebody who had written none of this tried it on three nodes beside a second site, once each.
+
+| Tried | Outcome |
+|---|---|
+| A running program, written from another node by `cp`, `>>`, `truncate`, `O_TRUNC` alone, `rsync --inplace`, as another user, and after a rename | All refused, in 1 to 3 s |
+| Running it there too, `chmod`, `cp -f`, editing a running shell script, writing another site's version that has replaced it, writing it once its node is killed | All allowed |
+| Copying on one node and starting on the next, 50 times | No false refusal |
+| `flock` on a directory from three nodes, also after a rename | Counted to 24 of 24. `-n` was refused, `-w` waited, and a listing did not |
+| `smbclient` on a second node: `put`, `rename`, `del`, `deltree`. Setting the size through a handle for attributes | Refused, and the holder's save was whole. A delete [only at its close](bugs/samba-delete-is-refused-only-at-close.md) |
+| The same: `get`, `setmode`, a stream, renaming the directory above | Allowed, and the holder's save followed |
+| `put` after the holder's node is killed | Done after 11 s |
+
+Nothing of [older kernels](older-kernels.md) was tried again.

@@ -185,3 +185,11 @@ But P34 has become narrower in effect, and did not say so: a protected version k
 | The simulator's checks (8926305) | Stricter on the whole: what is missing must equal the reference, be asked for, and be shown once it turns up. An overwritten version may now show as a stand-in. That excuse asks the rows under test, but what they call missing is compared with the reference. |
 | `tests/recipes` retires with `--lose-history` (8926305) | **Less strict, and undone.** It hid that the recipes of 7106f08 had stopped working. |
 | The checker's finale does likewise (8926305) | Accepted. It retires a site that is cut off while users save over files there, so a refusal is right. |
+## The simulator and unread work
+
+Read by somebody who had written neither.
+
+| Change | Verdict |
+|---|---|
+| Three facts about merged and replaced files (3f0ae72) | Accepted. Each admits one more outcome, which the manual allows. A held file's bytes may be published only if another site has finished the same. A version that a rename gave another id is unlinked with that. A copy is excused if another site's file has had the name since. |
+| `is_blind` in the simulator's users | Stricter: a save with nothing loaded must leave a record. The check believes that flag, so only scripts show that the mount sets it rightly. |

@@ -38,3 +38,18 @@ That is far from the estimate above: deputies, strays and packages stay, because
 A preview's read still looks like a reload. So a Windows machine that has read two versions of a file leaves a record when it saves, even if it did reload.
 
 `hawser-bench catch-up --size quick --seed 39 --mbit 20` ends with 5 copies, all expected and none needless, both at 7106f08 and with the rule (one run each; the standard size was not run).
+
+## A second tester
+
+Somebody who had written none of this predicted each outcome from the manual's table, and then ran it on three nodes beside a second site.
+
+| Tried | As predicted | Otherwise |
+|---|---|---|
+| 76 ways to change a file that had just arrived: vim, `sed -i`, perl, ed, `patch`, gzip, `cp`, `mv`, rsync, tar, `shred`, Python, saves as by Word, Excel and AutoCAD, another user, another node | 73 | `sort -o`, `fileinput` and a growing `fallocate` leave needless records. The first two read only after they have begun to save |
+| 42 ways to save over a version that came after loading | 37 | Vim [left no trace](bugs/copying-to-a-backup-passes-for-reading.md) when it copies to its backup, and [a needless copy](bugs/stale-editors-next-save-copies-its-backup.md) when it renames. Both are fixed. Writing the very same bytes in place leaves a copy (two cases). Having the old version open does not matter once the new one is read |
+| 33 of those after a restart, with the link cut | The same | Three could not save, since their descriptors had died with the node |
+| `git status`, `commit`, `checkout` and `gc` in another site's repository | No copy, and `fsck` is clean | 12 records, of `COMMIT_EDITMSG`, files that the checkout removed, and loose objects. They follow the rule, and are noise |
+| Forty lone writers under five kills | | [Needless copies of backups](bugs/lone-writers-backup-gets-a-copy.md), now fixed |
+
+The table now says what misled. A record is listed under its file's last path, so one in a directory that was renamed before it was deleted has that name.
+Records through Samba were not tried beyond the scripts.

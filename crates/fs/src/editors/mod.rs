@@ -207,11 +207,12 @@ impl Editors {
         editor.into_iter().for_each(|editor| self.note(editor, name, Sighting { basis, tie }));
     }
 
-    /// The process has read `seen`. Behind Samba that may have been a preview, beside an editor that still has what was read before.
-    pub fn read(&mut self, editor: Option<Editor>, name: Address, seen: Seen) {
+    /// The process has read `seen`. If it `is_copying`, that may have been for a backup, and behind Samba for a preview.
+    /// The editor then still has what was read before.
+    pub fn read(&mut self, editor: Option<Editor>, name: Address, seen: Seen, is_copying: bool) {
         let Some(editor) = editor else { return };
-        let earlier =
-            self.sighting(editor, name).filter(|it| editor.process.is_samba() && it.tie != Tie::Opened);
+        let may_be_aside = is_copying || editor.process.is_samba();
+        let earlier = self.sighting(editor, name).filter(|it| may_be_aside && it.tie != Tie::Opened);
         let basis = Basis { seen, may_be_outdated: earlier.is_some_and(|it| it.basis != seen.into()) };
         self.note(editor, name, Sighting { basis, tie: Tie::Used });
     }
@@ -233,8 +234,10 @@ impl Editors {
         for (file, [at_from, at_to]) in files.iter().zip(known) {
             let (is_maker, tie) =
                 (self.is_maker(editor.process, file.ino), at_to.map_or(Tie::Renamed, |it| it.tie));
+            // The name is a document's if the process has used it, or if the site has taken the rename for a save.
+            let is_in_place = tie != Tie::Renamed || file.after.object != file.before.object;
             let (basis, tie) = match (at_from, at_to) {
-                (_, Some(_)) if is_maker && tie != Tie::Renamed => {
+                (_, Some(_)) if is_maker && is_in_place => {
                     self.makers.remove(&file.ino);
                     (
                         file.after.into(),
@@ -261,13 +264,14 @@ impl Editors {
         file: &Item,
         name: Address,
         present: Option<Seen>,
+        is_its_backups_name: bool,
     ) -> Option<Basis> {
         let Sighting { basis, tie } = self.sighting(editor, name)?;
         // That is no save, but the settling of a conflict.
         if file.is_copy && (present.is_none() || file.seen == basis.seen) {
             return None;
         }
-        if file.body.kind() == Kind::File && self.is_maker(editor.process, file.ino) {
+        if file.body.kind() == Kind::File && self.is_maker(editor.process, file.ino) && !is_its_backups_name {
             return Some(basis);
         }
         let is_backup = tie == Tie::Renamed && present.is_none_or(|it| it.object != basis.seen.object);

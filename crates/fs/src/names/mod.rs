@@ -319,7 +319,8 @@ impl FileSystem {
         let editor = mover.map(|(mover, file)| self.renaming_editor(mover, file.ino, target_name));
         let basis = match editor.zip(source.as_ref()) {
             Some((editor, file)) if self.0.editors.lock().basis(Some(editor), target_name).is_some() => {
-                self.0.editors.lock().basis_of_move(editor, file, target_name, present)
+                let is_backup = hawser_rules::is_backup_of(&from.name, &to.name);
+                self.0.editors.lock().basis_of_move(editor, file, target_name, present, is_backup)
             }
             _ => self.basis_of_distant_maker(caller.uid, [&from, &to], target_name).await,
         };

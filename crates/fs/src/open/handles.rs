@@ -248,7 +248,7 @@ impl FileSystem {
             way.unread = reads && state.size() > 0 && (is_stale || lacks_proof());
             (way.name, way.is_blind) = (Some(name), basis.is_none() && (!reads || way.unread));
             if reads && !way.unread {
-                editors.read(editor, name, state.item.seen);
+                editors.read(editor, name, state.item.seen, false);
             } else if reads && basis.is_none() {
                 editors.saw(editor, name, state.item.seen, Tie::Opened);
             } else {
@@ -279,6 +279,12 @@ impl FileSystem {
         self.0
             .handles
             .those(|it| it.file.ino == file && it.may_write() && it.process.is_some_and(may_be_ancestor))
+    }
+
+    /// Whether the process that opened `input` has since opened another file for writing, as whatever copies a file does.
+    fn has_opened_output_since(&self, input: &Handle) -> bool {
+        let is_later = |it: &Handle| it.process == input.process && it.id.0 > input.id.0;
+        !self.0.handles.those(|it| is_later(it) && it.may_write() && it.file.ino != input.file.ino).is_empty()
     }
 
     pub(crate) fn add_handle(
@@ -376,7 +382,8 @@ impl FileSystem {
             *handle.basis.lock() = None;
             handle.is_blind.store(false, Ordering::Relaxed);
             let seen = handle.file.state.lock().await.item.seen;
-            self.0.editors.lock().read(handle.editor(), document.1, seen);
+            let is_copying = handle.read_before.is_some() && self.has_opened_output_since(&handle);
+            self.0.editors.lock().read(handle.editor(), document.1, seen, is_copying);
         }
         loop {
             let mut state = handle.file.state.lock().await;
