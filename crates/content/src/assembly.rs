@@ -17,7 +17,7 @@ use crate::blob::Node;
 use crate::cut::{MAX_CHUNK_BYTES, MIN_CHILDREN, MIN_CHUNK_BYTES};
 use crate::hint::{Base, Bearing};
 use crate::list::Child;
-use crate::{Blob, BlobId, Error, Hint, Pin, Purpose, Result, Store};
+use crate::{Blob, BlobId, Checked, Error, Hint, Pin, Purpose, Result, Store};
 
 /// What a list counts as against a limit of bytes: more than it weighs, since each brings wants.
 const LIST_COST_BYTES: u64 = 8 << 10;
@@ -246,25 +246,30 @@ impl Assembly {
     ///
     /// After an error, [`Self::retry`] asks for it again.
     pub fn accept(&mut self, blob: &Blob) -> Result<()> {
-        let Some(need) = self.needs.get_mut(&blob.id) else { return Ok(()) };
-        if let State::Waiting { .. } = need.state {
-            return Ok(());
-        }
+        if self.awaited(blob.id).is_some() { self.accept_checked(&blob.clone().check()?) } else { Ok(()) }
+    }
+
+    fn awaited(&self, id: BlobId) -> Option<&Need> {
+        self.needs.get(&id).filter(|need| !matches!(need.state, State::Waiting { .. }))
+    }
+
+    /// Like [`Self::accept`], for a blob that has been hashed already.
+    pub fn accept_checked(&mut self, Checked { blob, node }: &Checked) -> Result<()> {
+        let Some(need) = self.awaited(blob.id) else { return Ok(()) };
         self.store.keep_pace()?;
-        let node = blob.open()?;
         if need.size.is_some_and(|size| size != node.size())
             || need.level.is_some_and(|at| at != node.level())
         {
             return Err(Error::Invalid { blob: blob.id, reason: "it does not fit its place in the file" });
         }
-        let Node::List(list) = &node else { return self.store_upward(blob, &node) };
+        let Node::List(list) = node else { return self.store_upward(blob, node) };
         let (bearing, mut end) = (need.bearing, need.offset);
         let pins = list.children().iter().map(|child| self.store.pin_blob(child.id)).collect();
         let is_present = |child: &Child| Ok(!self.needs.contains_key(&child.id) && self.store.has(child.id)?);
         let present = list.children().iter().map(is_present).collect::<Result<Vec<_>>>()?;
         let absent = present.iter().filter(|&&present| !present).count();
         if absent == 0 {
-            return self.store_upward(blob, &node);
+            return self.store_upward(blob, node);
         }
         let memory_bytes =
             blob.len() as u64 + present.len() as u64 * CHILD_BYTES + absent as u64 * NEED_BYTES;
@@ -292,7 +297,8 @@ impl Assembly {
             });
             need.parents.push(blob.id);
         }
-        let state = State::Waiting { blob: blob.clone(), node, absent, memory_bytes, _pins: pins };
+        let state =
+            State::Waiting { blob: blob.clone(), node: node.clone(), absent, memory_bytes, _pins: pins };
         self.needs.entry(blob.id).and_modify(|need| need.state = state);
         Ok(())
     }

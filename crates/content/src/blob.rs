@@ -83,6 +83,31 @@ impl Nameless {
     pub fn named(self, id: BlobId) -> Blob {
         Blob { id, level: self.level, compressed: self.compressed, data: self.data }
     }
+
+    /// See [`Blob::plain_bytes`].
+    pub fn plain_bytes(&self) -> usize {
+        self.clone().named(BlobId([0; 32])).plain_bytes()
+    }
+}
+
+/// A blob that is known to have its name, so that one thread can hash it and another store it.
+#[derive(Clone)]
+pub struct Checked {
+    pub(crate) blob: Blob,
+    pub(crate) node: Node,
+}
+
+impl Checked {
+    /// Checks `plain` against `id`, and compresses it.
+    pub(crate) fn seal(id: BlobId, level: u8, plain: Bytes) -> Result<Self> {
+        let node = Node::check(id, level, plain.clone())?;
+        Ok(Self { blob: Blob::seal_shared(id, level, &plain), node })
+    }
+
+    /// As it is stored and sent.
+    pub fn blob(&self) -> &Blob {
+        &self.blob
+    }
 }
 
 /// A blob that has been checked and taken apart.
@@ -93,6 +118,18 @@ pub(crate) enum Node {
 }
 
 impl Node {
+    fn check(id: BlobId, level: u8, plain: Bytes) -> Result<Self> {
+        let invalid = |reason| Error::Invalid { blob: id, reason };
+        if plain.is_empty() || BlobId::of(level, &plain) != id {
+            return Err(invalid("its bytes do not have that hash"));
+        }
+        if level == 0 {
+            return Ok(Self::Chunk(plain));
+        }
+        let list = List::decode(level, &plain).ok_or(invalid("it is not a well-formed list"))?;
+        Ok(Self::List(Arc::new(list)))
+    }
+
     /// How many of the file's bytes it stands for.
     pub fn size(&self) -> u64 {
         match self {
@@ -171,16 +208,17 @@ impl Blob {
 
     /// Checks it against its name. Safe on hostile input.
     pub(crate) fn open(&self) -> Result<Node> {
-        let invalid = |reason| Error::Invalid { blob: self.id, reason };
-        let plain = self.plain()?;
-        if plain.is_empty() || BlobId::of(self.level, &plain) != self.id {
-            return Err(invalid("its bytes do not have that hash"));
-        }
-        if self.level == 0 {
-            return Ok(Node::Chunk(plain));
-        }
-        let list = List::decode(self.level, &plain).ok_or(invalid("it is not a well-formed list"))?;
-        Ok(Node::List(Arc::new(list)))
+        Node::check(self.id, self.level, self.plain()?)
+    }
+
+    /// Checks it against its name, once and for all.
+    pub fn check(self) -> Result<Checked> {
+        Ok(Checked { node: self.open()?, blob: self })
+    }
+
+    /// The most that it can take when it is not compressed.
+    pub fn plain_bytes(&self) -> usize {
+        self.plain_len().unwrap_or(0).min(MAX_BLOB_BYTES as u64) as usize
     }
 
     pub(crate) fn plain(&self) -> Result<Bytes> {

@@ -4,6 +4,7 @@
 //! those of other files. That is why this is not zstd's own patch format; `journal/deltas.md` has
 //! the figures for both.
 
+use memchr::memmem;
 use serde::{Deserialize, Serialize};
 
 use crate::MAX_BLOB_BYTES;
@@ -19,6 +20,11 @@ const MIN_ALIGNED_MATCH_BYTES: usize = 8;
 
 /// How many places with the same word are tried.
 const MAX_CANDIDATES: usize = 16;
+
+/// In haste, bytes are compared this many at a time, and looked for elsewhere only by samples of that length.
+const BLOCK_BYTES: usize = 32;
+const SAMPLE_EVERY_BYTES: usize = 4 << 10;
+const SAMPLES_FOR_ALIGNING: usize = 16;
 
 /// A blob's bytes, as pieces of old bytes with new ones between them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,7 +76,57 @@ fn common<'a>(a: impl Iterator<Item = &'a u8>, b: impl Iterator<Item = &'a u8>) 
     a.zip(b).take_while(|(a, b)| a == b).count()
 }
 
+/// How many bytes the two begin with.
+fn common_start(a: &[u8], b: &[u8]) -> usize {
+    let blocks = a.as_chunks::<BLOCK_BYTES>().0.iter().zip(b.as_chunks::<BLOCK_BYTES>().0);
+    let same = blocks.take_while(|(a, b)| a == b).count() * BLOCK_BYTES;
+    same + common(a[same..].iter(), b[same..].iter())
+}
+
+/// Where the block of `new` at `at` is in `old`.
+fn find_block(old: &[u8], new: &[u8], at: usize) -> Option<usize> {
+    memmem::find(old, new.get(at..at + BLOCK_BYTES)?)
+}
+
 impl Delta {
+    /// Describes `new` as `old` with some bytes overwritten, which needs no index. `None` if samples show
+    /// that bytes have moved, or there are too few to be worth the haste.
+    pub(crate) fn in_place(old: &[u8], new: &[u8]) -> Option<Self> {
+        if new.len() < 2 * SAMPLE_EVERY_BYTES {
+            return None;
+        }
+        let mut samples = (0..new.len()).step_by(new.len() / SAMPLES_FOR_ALIGNING);
+        let Some((at, from)) = samples.find_map(|at| Some((at, find_block(old, new, at)?))) else {
+            return Some(Self { steps: Vec::new(), new: new.to_vec() });
+        };
+        let (mut at, shift) = (at.saturating_sub(from), from as isize - at as isize);
+        let (mut delta, mut done) = (Self::default(), 0);
+        let is_new = |bytes: &[u8]| {
+            let first = (bytes.len() / 2).min(SAMPLE_EVERY_BYTES / 2);
+            (first..bytes.len()).step_by(SAMPLE_EVERY_BYTES).all(|at| find_block(old, bytes, at).is_none())
+        };
+        while let from = at.wrapping_add_signed(shift)
+            && let Some((was, is)) = old.get(from..from + BLOCK_BYTES).zip(new.get(at..at + BLOCK_BYTES))
+        {
+            if was != is {
+                at += BLOCK_BYTES;
+                continue;
+            }
+            let behind = common(old[..from].iter().rev(), new[done..at].iter().rev());
+            let (inserted, ahead) = (&new[done..at - behind], common_start(&old[from..], &new[at..]));
+            if !is_new(inserted) {
+                return None;
+            }
+            let jump = if delta.steps.is_empty() { shift as i32 } else { 0 };
+            delta.steps.push(Step { insert: inserted.len() as u32, jump, copy: (behind + ahead) as u32 });
+            delta.new.extend_from_slice(inserted);
+            at += ahead;
+            done = at;
+        }
+        delta.new.extend_from_slice(&new[done..]);
+        is_new(&new[done..]).then_some(delta)
+    }
+
     /// Describes `new` by way of `old`.
     pub(crate) fn between(old: &[u8], new: &[u8]) -> Self {
         let words = Words::index(old);
@@ -80,7 +136,7 @@ impl Delta {
         while at + WORD_BYTES <= new.len() && !old.is_empty() {
             let aligned = old_done + (at - new_done);
             let try_at = |from: usize| {
-                let ahead = common(old.get(from..)?.iter(), new[at..].iter());
+                let ahead = common_start(old.get(from..)?, &new[at..]);
                 if ahead < WORD_BYTES {
                     return None;
                 }
@@ -106,7 +162,8 @@ impl Delta {
 
     /// The bytes that it describes, or `None` if it is malformed.
     pub(crate) fn apply(&self, old: &[u8]) -> Option<Vec<u8>> {
-        let (mut bytes, mut new, mut old_done) = (Vec::new(), self.new.as_slice(), 0_usize);
+        let mut bytes = Vec::with_capacity(self.plain_bytes());
+        let (mut new, mut old_done) = (self.new.as_slice(), 0_usize);
         for step in &self.steps {
             let (inserted, rest) = new.split_at_checked(step.insert as usize)?;
             let from = (old_done + inserted.len()).checked_add_signed(step.jump as isize)?;
@@ -122,8 +179,14 @@ impl Delta {
     }
 
     /// Whether it needs any old bytes.
-    pub(crate) fn copies(&self) -> bool {
+    pub fn copies(&self) -> bool {
         !self.steps.is_empty()
+    }
+
+    /// How many bytes it describes, if it is not malformed.
+    pub fn plain_bytes(&self) -> usize {
+        let copied = self.steps.iter().map(|step| step.copy as usize);
+        copied.fold(self.new.len(), usize::saturating_add).min(MAX_BLOB_BYTES)
     }
 
     /// About how long it is before compression.
@@ -157,6 +220,31 @@ mod tests {
             let delta = Delta::between(&old, &new);
             assert_eq!(delta.apply(&old).unwrap(), new);
             assert!(alphabet == 2 || delta.size_bytes() <= inserted + 150, "round {round}");
+        }
+    }
+
+    #[test]
+    fn haste_finds_overwrites_and_leaves_moved_bytes_to_the_index() {
+        let mut random = ChaCha8Rng::seed_from_u64(2);
+        for round in 0..300 {
+            let alphabet = [1, 2, 255][round % 3];
+            let old: Vec<u8> = (0..60_000).map(|_| random.random_range(0..alphabet)).collect();
+            let before = random.random_range(0..2000) * (round % 2);
+            let mut new: Vec<u8> = (0..before).map(|_| random.random()).collect();
+            new.extend(
+                &old[random.random_range(0..9000) * (1 - round % 2)..random.random_range(40_000..=60_000)],
+            );
+            for _ in 0..3 {
+                let start = random.random_range(0..new.len() - 3000);
+                random.fill(&mut new[start..start + 3000]);
+            }
+            let delta = Delta::in_place(&old, &new);
+            assert!(delta.as_ref().is_none_or(|delta| delta.apply(&old).unwrap() == new), "round {round}");
+            if alphabet == 255 {
+                assert!(delta.unwrap().size_bytes() <= before + 9200, "round {round}");
+                assert_eq!(Delta::in_place(&old, &[&old[..30_000], &old[30_001..]].concat()), None);
+                assert!(!Delta::in_place(&[], &new).unwrap().copies());
+            }
         }
     }
 

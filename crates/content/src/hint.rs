@@ -13,7 +13,7 @@ use crate::blob::Node;
 use crate::delta::Delta;
 use crate::list::{Child, List};
 use crate::read::Step;
-use crate::{Blob, BlobId, Error, Pin, Result, Store};
+use crate::{Blob, BlobId, Checked, Error, Pin, Result, Store};
 
 const MAX_RANGES: usize = 3;
 const MAX_RANGE_BYTES: u64 = 1 << 20;
@@ -65,16 +65,22 @@ impl Store {
         Ok(Described { level: blob.level, delta: Delta::between(&old, &blob.plain()?) })
     }
 
-    /// The blob that was described in answer to `hint`. It has yet to be checked against `id`.
-    pub fn reconstruct(&self, id: BlobId, described: &Described, hint: Option<&Hint>) -> Result<Blob> {
+    /// Like [`Self::describe`], in a tenth of the time if bytes were only overwritten or all are new.
+    /// It may miss a few kilobytes that the two have in common.
+    pub fn describe_in_haste(&self, blob: &Blob, hint: Option<&Hint>) -> Result<Described> {
+        let old = hint.and_then(|hint| self.hinted_bytes(hint, blob.level).ok()).unwrap_or_default();
+        let plain = blob.plain()?;
+        let in_place = (blob.level == 0).then(|| Delta::in_place(&old, &plain)).flatten();
+        Ok(Described { level: blob.level, delta: in_place.unwrap_or_else(|| Delta::between(&old, &plain)) })
+    }
+
+    /// The blob that was described in answer to `hint`, checked against `id`.
+    pub fn reconstruct(&self, id: BlobId, described: &Described, hint: Option<&Hint>) -> Result<Checked> {
         let Described { level, delta } = described;
         let old = hint.filter(|_| delta.copies()).map(|hint| self.hinted_bytes(hint, *level)).transpose()?;
         let plain = delta.apply(&old.unwrap_or_default());
-        Ok(Blob::seal(
-            id,
-            *level,
-            &plain.ok_or(Error::Invalid { blob: id, reason: "its delta is malformed" })?,
-        ))
+        let plain = plain.ok_or(Error::Invalid { blob: id, reason: "its delta is malformed" })?;
+        Checked::seal(id, *level, plain.into())
     }
 
     /// For a chunk, the base's bytes in the ranges; for a list, the base's lists over them.
@@ -82,7 +88,12 @@ impl Store {
         let mut old = Vec::new();
         for Range { mut start, end } in hint.ranges() {
             if level == 0 {
-                old.extend(self.read(hint.base, start, (end - start).min(MAX_RANGE_BYTES) as usize)?);
+                let bytes = self.read(hint.base, start, (end - start).min(MAX_RANGE_BYTES) as usize)?;
+                if old.is_empty() {
+                    old = bytes
+                } else {
+                    old.extend(bytes)
+                }
                 continue;
             }
             for _ in 0..MAX_LISTS_IN_RANGE {

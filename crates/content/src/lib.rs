@@ -44,7 +44,7 @@ mod store;
 mod writer;
 
 pub use assembly::Assembly;
-pub use blob::{Blob, BlobId, MAX_BLOB_BYTES, Nameless};
+pub use blob::{Blob, BlobId, Checked, MAX_BLOB_BYTES, Nameless};
 pub use bulk::{Chunks, Cutter};
 pub use delta::Delta;
 pub use edit::Patch;

@@ -12,7 +12,7 @@ fn cost(from: &Store, to: &Store, base: Content, content: Content) -> usize {
         let hint = assembly.hint(id);
         let described = from.describe(&from.get(id).unwrap(), hint.as_ref()).unwrap();
         bytes += codec::encode(&(id, &hint, &described)).len();
-        assembly.accept(&to.reconstruct(id, &described, hint.as_ref()).unwrap()).unwrap();
+        assembly.accept_checked(&to.reconstruct(id, &described, hint.as_ref()).unwrap()).unwrap();
     }
     assert!(assembly.is_complete());
     bytes

@@ -10,9 +10,10 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::class::ByClass;
 use super::job::Wanted;
-use super::message::{Answer, Request, Ticket};
+use super::message::{Request, Ticket};
 use super::puller::{Arrival, Puller, Recalled, Wants};
 use super::queue::Pending;
+use super::rebuild::Outcome;
 
 /// How often timers and the store's list of damage are looked at.
 const TICK: Duration = Duration::from_millis(250);
@@ -29,7 +30,7 @@ pub enum Input {
     Connected(LinkId, mpsc::UnboundedSender<Output>),
     Disconnected(LinkId),
     RoundTrip(LinkId, Duration),
-    Answers(LinkId, Vec<(Ticket, Answer)>, OwnedSemaphorePermit),
+    Answers(LinkId, Vec<(Ticket, Outcome)>, OwnedSemaphorePermit),
     Coming(LinkId, OwnedSemaphorePermit),
     Unmet(LinkId, Pending),
     News,
@@ -110,8 +111,8 @@ impl Driver {
             }
             Input::RoundTrip(link, round_trip) => puller.handle_round_trip(link.peer, round_trip),
             Input::Answers(link, answers, _permit) => {
-                for (ticket, answer) in answers {
-                    puller.handle_answer(now, link.peer, ticket, answer);
+                for (ticket, outcome) in answers {
+                    puller.handle_outcome(now, link.peer, ticket, outcome);
                 }
             }
             Input::Coming(link, _permit) => puller.handle_coming(now, link.peer),

@@ -1,5 +1,6 @@
 //! Showing versions whose bytes have arrived: first onto a majority of the site's disks, then into
-//! the site log. Whatever arrives during one round goes in the next, so batches size themselves.
+//! the site log. One batch is secured while the last lands. Whatever arrives during a round goes in
+//! the next, so batches size themselves.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,37 +13,53 @@ use super::Shared;
 use super::driver::Input;
 use super::puller::Arrival;
 
-/// Few enough that a local save never queues long behind one command.
-const MAX_BATCH: usize = 256;
+/// The site cuts a batch into commands that no local save queues long behind.
+const MAX_BATCH: usize = 512;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// The longest that a version waits for a repair before all of it is read again.
 const REPAIR_PATIENCE: Duration = Duration::from_secs(60);
 
-pub async fn run(shared: Arc<Shared>, mut arrivals: mpsc::UnboundedReceiver<Arrival>) {
+pub async fn run(shared: Arc<Shared>, arrivals: mpsc::UnboundedReceiver<Arrival>) {
+    // Bounded like the arrivals, by the jobs that a class may have.
+    let (secured, to_land) = mpsc::unbounded_channel();
+    tokio::join!(secure(&shared, arrivals, secured), land(&shared, to_land));
+}
+
+async fn secure(
+    shared: &Arc<Shared>,
+    mut arrivals: mpsc::UnboundedReceiver<Arrival>,
+    to_land: mpsc::UnboundedSender<Arrival>,
+) {
     let mut batch = Vec::new();
     while arrivals.recv_many(&mut batch, MAX_BATCH).await > 0 {
         let contents: Vec<_> = batch.iter().map(|arrival| arrival.wanted.content).collect();
         let mut secured = shared.site.secure_all(&contents, Purpose::Incoming).await;
         if secured == Err(BytesError::Lost) {
-            put_off_the_damaged(&shared, &mut batch).await;
+            put_off_the_damaged(shared, &mut batch).await;
             let contents: Vec<_> = batch.iter().map(|arrival| arrival.wanted.content).collect();
             secured = shared.site.secure_all(&contents, Purpose::Incoming).await;
         }
         match secured {
-            Ok(()) => {
-                let versions: Vec<_> = batch.iter().map(|arrival| arrival.wanted.seen).collect();
-                if let Err(refusal) = shared.site.land(&versions).await {
-                    tracing::error!(%refusal, "fetched content could not be landed");
-                    tokio::time::sleep(RETRY_PAUSE).await;
-                }
-                shared.landed.send_replace(());
-            }
+            Ok(()) => batch.drain(..).for_each(|arrival| drop(to_land.send(arrival))),
             Err(error) => {
                 tracing::warn!(%error, "fetched content is not on a majority of nodes; trying again shortly");
                 tokio::time::sleep(RETRY_PAUSE).await;
+                shared.tell(Input::Landed(batch.drain(..).map(|arrival| arrival.wanted).collect()));
             }
         }
+    }
+}
+
+async fn land(shared: &Shared, mut secured: mpsc::UnboundedReceiver<Arrival>) {
+    let mut batch = Vec::new();
+    while secured.recv_many(&mut batch, MAX_BATCH).await > 0 {
+        let versions: Vec<_> = batch.iter().map(|arrival| arrival.wanted.seen).collect();
+        if let Err(refusal) = shared.site.land(&versions).await {
+            tracing::error!(%refusal, "fetched content could not be landed");
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        shared.landed.send_replace(());
         shared.tell(Input::Landed(batch.drain(..).map(|arrival| arrival.wanted).collect()));
     }
 }

@@ -8,22 +8,27 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
+use hawser_content::Store;
 use hawser_model::codec;
 use hawser_net::{Lane, LaneReceiver, LaneSender, LinkClosed};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::class::Way;
+use super::crew::{Crew, Orders};
 use super::driver::{Input, LinkId, Output};
 use super::message::{MAX_MESSAGE_BYTES, Request};
 use super::parcel::{Opener, Parceller};
 use super::queue::{AskQueue, Pending, Search};
-use super::supply::Supplier;
+use super::rebuild::{Batch, Unanswered};
+use super::supply::{Supplied, Supplier};
 use super::{FetchError, Shared, blocking};
 use crate::log::wire::compress::{Packer, Unpacker};
 
-/// How many parcels may be waiting for the disk.
-const MAX_UNSTORED: usize = 32;
+/// How many batches of express answers may be waiting for the disk.
+const MAX_UNSTORED: usize = 8;
 
 /// How many blobs are sought at once among the site's other nodes.
 const MAX_BORROWED: usize = 32;
@@ -47,10 +52,21 @@ const EXPRESS_LEAD_EVERY: Duration = Duration::from_secs(2);
 
 type Ended = Result<Infallible, FetchError>;
 
+/// A batch, and the room for what it comes to.
+type Admitted = (Batch, OwnedSemaphorePermit);
+
+async fn admit(batch: Batch, room: &Arc<Semaphore>) -> Result<Admitted, LinkClosed> {
+    Ok((batch, Arc::clone(room).acquire_owned().await.map_err(|_| LinkClosed)?))
+}
+
 struct Link<'a> {
     shared: &'a Shared,
     id: LinkId,
+    /// A blob in a bucket that is down counts as lacking, or it would hold up all that comes after it.
+    store: Store,
+    unanswered: Mutex<Unanswered>,
     queue: Arc<Mutex<AskQueue>>,
+    to_borrow: mpsc::UnboundedSender<Pending>,
     express_queued: Notify,
     bulk_queued: Notify,
     bulk: &'a LaneSender,
@@ -65,9 +81,15 @@ struct Link<'a> {
 
 pub async fn run(shared: &Shared, id: LinkId, wants: Lane, bulk: Lane) -> Result<(), FetchError> {
     let [express_queued, bulk_queued, lacked, pinged, ponged, has_news] = Default::default();
+    // Both are bounded by what may be unanswered on a link, in one direction or the other.
+    let (outputs, outbox) = mpsc::unbounded_channel();
+    let (to_borrow, unmet) = mpsc::unbounded_channel();
     let link = Link {
         shared,
         id,
+        store: shared.site.content().without_waiting(),
+        unanswered: Mutex::default(),
+        to_borrow,
         queue: Arc::default(),
         express_queued,
         bulk_queued,
@@ -78,18 +100,17 @@ pub async fn run(shared: &Shared, id: LinkId, wants: Lane, bulk: Lane) -> Result
         ponged,
         has_news,
     };
-    // Both are bounded by what may be unanswered on a link, in one direction or the other.
-    let (outputs, outbox) = mpsc::unbounded_channel();
-    let (unmet, to_borrow) = mpsc::unbounded_channel();
+    let (batches, to_rebuild) = mpsc::channel(1);
     let sender = RequestSender { lane: wants.tx, stream: Packer::new()?.into() };
     shared.tell(Input::Connected(id, outputs));
     let Err(error) = tokio::try_join!(
         link.carry_out(outbox, &sender),
-        link.take_answers(bulk.rx),
+        link.take_answers(bulk.rx, batches),
+        link.rebuild_all(to_rebuild),
         link.take_requests(wants.rx),
-        link.answer(Way::Express, &sender.lane, |parcel| sender.pack(&Request::Express(parcel)), &unmet),
-        link.answer(Way::Bulk, &bulk.tx, Ok, &unmet),
-        link.borrow(to_borrow),
+        link.answer_express(&sender),
+        Crew::new(&shared.pool, |maker| link.hire(Way::Bulk, maker)).run(&link, &bulk.tx),
+        link.borrow(unmet),
         link.send_news(&sender),
         link.take_news(),
         link.measure(&sender),
@@ -121,7 +142,12 @@ impl Link<'_> {
         loop {
             // The outbox closes when a newer link to the same peer takes over.
             match outbox.recv().await.ok_or(LinkClosed)? {
-                Output::Request(request) => sender.send(&request).await?,
+                Output::Request(request) => {
+                    if let Request::Blobs(_, asks) = &request {
+                        self.unanswered.lock().note(asks);
+                    }
+                    sender.send(&request).await?;
+                }
                 Output::Returned(pending) => self.put_back(pending),
             }
         }
@@ -137,13 +163,32 @@ impl Link<'_> {
         self.bulk_queued.notify_one();
     }
 
-    async fn take_answers(&self, mut lane: LaneReceiver) -> Ended {
-        let (room, mut opener) = (Arc::new(Semaphore::new(MAX_UNSTORED)), Opener::default());
+    async fn take_answers(&self, mut lane: LaneReceiver, to_rebuild: mpsc::Sender<Admitted>) -> Ended {
+        let mut opener = Opener::default();
         loop {
-            let permit = Arc::clone(&room).acquire_owned().await.map_err(|_| LinkClosed)?;
             let answers = opener.open(&lane.recv().await?)?;
-            self.shared.tell(Input::Answers(self.id, answers, permit));
+            let batches = self.unanswered.lock().batches(answers);
+            for batch in batches {
+                to_rebuild.send(admit(batch, &self.shared.unstored).await?).await.map_err(|_| LinkClosed)?;
+            }
         }
+    }
+
+    async fn rebuild_all(&self, mut batches: mpsc::Receiver<Admitted>) -> Ended {
+        let mut rebuilding = FuturesOrdered::new();
+        loop {
+            tokio::select! {
+                Some(rebuilt) = rebuilding.next() => self.shared.tell(rebuilt),
+                batch = batches.recv(), if rebuilding.len() < self.shared.pool.hands() => {
+                    rebuilding.push_back(self.rebuild(batch.ok_or(LinkClosed)?));
+                }
+            }
+        }
+    }
+
+    async fn rebuild(&self, (batch, permit): Admitted) -> Input {
+        let store = self.store.clone();
+        Input::Answers(self.id, blocking(move || batch.rebuild(&store)).await, permit)
     }
 
     async fn take_requests(&self, mut lane: LaneReceiver) -> Ended {
@@ -163,8 +208,11 @@ impl Link<'_> {
                     }
                 }
                 Request::Express(parcel) => {
-                    let permit = Arc::clone(&room).acquire_owned().await.map_err(|_| LinkClosed)?;
-                    self.shared.tell(Input::Answers(self.id, opener.open(&parcel)?, permit));
+                    let answers = opener.open(&parcel)?;
+                    let batches = self.unanswered.lock().batches(answers);
+                    for batch in batches {
+                        self.shared.tell(self.rebuild(admit(batch, &room).await?).await);
+                    }
                 }
                 Request::News => self.has_news.notify_one(),
                 Request::Ping => self.pinged.notify_one(),
@@ -173,51 +221,32 @@ impl Link<'_> {
         }
     }
 
-    async fn answer(
-        &self,
-        way: Way,
-        lane: &LaneSender,
-        wrap: impl Fn(Bytes) -> io::Result<Bytes>,
-        to_borrow: &mpsc::UnboundedSender<Pending>,
-    ) -> Ended {
-        let queued = if way == Way::Express { &self.express_queued } else { &self.bulk_queued };
-        // A blob in a bucket that is down counts as lacking, or it would hold up all that is asked for after it.
-        let store = self.shared.site.content().without_waiting();
-        let mut supplier = Supplier { peer: self.id.peer, store, parceller: Parceller::new(way) };
-        let mut gave_way = Instant::now();
+    fn hire(&self, way: Way, maker: u8) -> Supplier {
+        Supplier { peer: self.id.peer, store: self.store.clone(), parceller: Parceller::new(way, maker) }
+    }
+
+    /// It has a maker of its own, and makes nothing ahead.
+    async fn answer_express(&self, sender: &RequestSender) -> Ended {
+        let (mut supplier, mut gave_way) = (self.hire(Way::Express, 0), Instant::now());
         loop {
-            let rested = Instant::now();
-            while self.queue.lock().is_empty(way) {
-                queued.notified().await;
+            while self.queue.lock().is_empty(Way::Express) {
+                self.express_queued.notified().await;
             }
-            if way == Way::Express && self.express_lead_bytes.load(Relaxed) >= MAX_EXPRESS_LEAD_BYTES {
+            if self.express_lead_bytes.load(Relaxed) >= MAX_EXPRESS_LEAD_BYTES {
                 let patience = EXPRESS_LEAD_EVERY.saturating_sub(gave_way.elapsed());
                 let _ = tokio::time::timeout(patience, self.bulk.ready()).await;
                 gave_way = Instant::now();
                 self.express_lead_bytes.store(0, Relaxed);
             }
-            let (slot, started) = (lane.ready().await?, Instant::now());
-            let (queue, ledger, now) =
-                (Arc::clone(&self.queue), Arc::clone(&self.shared.ledger), self.shared.now());
+            let slot = sender.lane.ready().await?;
             let supplied;
-            (supplied, supplier) = blocking(move || (supplier.supply(now, &queue, &ledger), supplier)).await;
-            let supplied = supplied?;
-            supplier.parceller.handle_timing(started - rested, started.elapsed());
+            (supplied, supplier) = self.make(supplier).await?;
             if let Some(message) = supplied.message {
-                match way {
-                    Way::Express => drop(self.express_lead_bytes.fetch_add(message.len(), Relaxed)),
-                    Way::Bulk => self.express_lead_bytes.store(0, Relaxed),
-                }
-                slot.send(wrap(message.into())?);
+                self.express_lead_bytes.fetch_add(message.len(), Relaxed);
+                slot.send(sender.pack(&Request::Express(message.into()))?);
             }
             if supplied.lacked {
                 self.lacked.notify_one();
-            }
-            for pending in supplied.unmet {
-                match pending.search {
-                    Search::NotBegun => self.shared.tell(Input::Unmet(self.id, pending)),
-                    _ => to_borrow.send(pending).map_err(|_| LinkClosed)?,
-                }
             }
         }
     }
@@ -277,6 +306,37 @@ impl Link<'_> {
         loop {
             self.pinged.notified().await;
             sender.send(&Request::Pong).await?;
+        }
+    }
+}
+
+impl Orders for Link<'_> {
+    fn has_asks(&self) -> bool {
+        !self.queue.lock().is_empty(Way::Bulk)
+    }
+
+    async fn asked(&self) {
+        self.bulk_queued.notified().await;
+    }
+
+    async fn make(&self, mut supplier: Supplier) -> Result<(Supplied, Supplier), FetchError> {
+        let (queue, ledger, now) =
+            (Arc::clone(&self.queue), Arc::clone(&self.shared.ledger), self.shared.now());
+        let (supplied, supplier) = blocking(move || (supplier.supply(now, &queue, &ledger), supplier)).await;
+        let mut supplied = supplied?;
+        for pending in supplied.unmet.drain(..) {
+            match pending.search {
+                Search::NotBegun => self.shared.tell(Input::Unmet(self.id, pending)),
+                _ => self.to_borrow.send(pending).map_err(|_| LinkClosed)?,
+            }
+        }
+        Ok((supplied, supplier))
+    }
+
+    fn handle_sent(&self, supplied: &Supplied) {
+        self.express_lead_bytes.store(0, Relaxed);
+        if supplied.lacked {
+            self.lacked.notify_one();
         }
     }
 }

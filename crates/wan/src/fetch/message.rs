@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use hawser_content::{BlobId, Described, Hint, Nameless};
-use hawser_model::{Content, SiteId};
+use hawser_model::{Added, Content, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::class::Class;
@@ -113,6 +113,12 @@ pub struct Parcel {
     pub is_quick: bool,
     /// What there was no time to compress.
     pub stored: Vec<(Ticket, Nameless)>,
+    /// Whose streams it continues. A fast link has several makers at once.
+    #[serde(with = "Added::<4301>")]
+    pub maker: u8,
+    /// A bit for each of those streams that has ended, and begins anew if it is used again.
+    #[serde(with = "Added::<4302>")]
+    pub ended: u8,
 }
 
 /// An answer without the new bytes of its delta.

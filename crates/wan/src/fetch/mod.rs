@@ -2,12 +2,15 @@
 //!
 //! The decisions are made without clock, socket or thread: [`puller`] says what to ask of whom,
 //! [`queue`] in what order to answer, [`ledger`] when to refer to another site, and [`parcel`] in
-//! what form to send. [`driver`], [`link`] and [`land`] carry them out.
+//! what form to send, with the effort that [`gears`] allows. [`driver`], [`link`], [`crew`], [`rebuild`] and
+//! [`land`] carry them out.
 
 mod backlog;
 mod class;
+mod crew;
 mod driver;
 mod fresh;
+mod gears;
 pub(crate) mod history;
 pub(crate) mod hurry;
 mod job;
@@ -20,6 +23,7 @@ mod parcel;
 mod peer;
 mod puller;
 mod queue;
+mod rebuild;
 pub(crate) mod recall;
 mod supply;
 mod sweep;
@@ -45,6 +49,9 @@ pub use puller::Recalled;
 /// The most inputs that are handled between two polls, and the most from the site that may wait.
 const MAX_INPUTS: usize = 256;
 
+/// How many batches of answers, from all links' bulk lanes, may be being rebuilt or waiting for the disk.
+const MAX_UNSTORED: usize = 32;
+
 /// Why a link's content traffic ended.
 #[derive(Debug, thiserror::Error)]
 pub enum FetchError {
@@ -68,6 +75,8 @@ struct Shared {
     inbox: tokio::sync::Mutex<mpsc::UnboundedReceiver<Input>>,
     /// For inputs from this site.
     room: Arc<Semaphore>,
+    unstored: Arc<Semaphore>,
+    pool: crew::Pool,
     ledger: Arc<Mutex<Ledger>>,
     /// Ticks whenever content has landed here.
     landed: watch::Sender<()>,
@@ -83,6 +92,8 @@ impl Fetcher {
             inputs,
             inbox: inbox.into(),
             room: Semaphore::new(MAX_INPUTS).into(),
+            unstored: Semaphore::new(MAX_UNSTORED).into(),
+            pool: crew::Pool::new(),
             ledger: Arc::new(ledger.into()),
             landed: watch::Sender::new(()),
             began: Instant::now(),

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::mem::take;
-use std::time::Duration;
 
 use bytes::Bytes;
 use hawser_content::{Blob, Hint, Nameless, Store};
@@ -11,11 +10,18 @@ use hawser_model::codec;
 use super::FetchError;
 use super::class::Way;
 use super::message::{Answer, MAX_MESSAGE_BYTES, Outline, Parcel, Texture, Ticket};
-use crate::log::wire::compress::{LIGHT, Packer, QUICK, REPEATS, STRONG, Strength, Unpacker};
+use crate::log::wire::compress::{EXPRESS, LIGHT, Packer, REPEATS, STRONG, STRONG_START, Strength, Unpacker};
 
 /// A parcel is closed at about this many bytes before compression, so that what is asked for next
 /// need not wait long.
-const PARCEL_BYTES: usize = 48 << 10;
+pub const PARCEL_BYTES: usize = 48 << 10;
+pub const LARGE_PARCEL_BYTES: usize = 256 << 10;
+
+/// Or when its deltas stand for this many, which take as long to make.
+const MAX_DESCRIBED_BYTES: usize = 4 << 20;
+
+/// The most makers whose streams a link may have open.
+pub const MAX_MAKERS: usize = 12;
 
 /// What an answer weighs besides its bytes.
 const ANSWER_BYTES: usize = 16;
@@ -26,13 +32,18 @@ const MAX_ANSWERS: usize = PARCEL_BYTES / ANSWER_BYTES;
 /// A blob smaller than this may fail to compress alone, and still be text.
 const NOISE_FROM_BYTES: usize = 400;
 
-/// Compression can be slower than the link. So it earns this much time for each moment that the link
-/// keeps the sender waiting, and steps down as it falls behind: to the quick stream, and then to
-/// sending blobs as they are stored.
-const WORK_PER_WAIT: u32 = 4;
-const STRONG_UNTIL: Duration = Duration::from_millis(400);
-const QUICK_UNTIL: Duration = Duration::from_millis(800);
-const MAX_DEBT: Duration = Duration::from_millis(1000);
+/// A smaller blob gains much from being compressed beside others.
+const AS_STORED_FROM_BYTES: usize = 6 << 10;
+
+/// How much time a parcel is given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    Strong,
+    /// Of zstd. Deltas are made in haste.
+    Level(i32),
+    /// The same at level 1, and a large blob that has no delta goes as it is stored, which spares both ends.
+    Least,
+}
 
 /// The compressed streams that parcels continue.
 #[derive(Clone, Copy)]
@@ -43,8 +54,8 @@ enum Stream {
     Noise,
 }
 
-/// By [`Stream`].
-const STRENGTHS: [&Strength; 4] = [&LIGHT, &STRONG, &QUICK, &REPEATS];
+/// By [`Stream`], the most that each may ask of the receiver.
+const STRENGTHS: [Strength; 4] = [LIGHT, STRONG, Strength::quick(1), REPEATS];
 
 impl Stream {
     /// By [`Texture`].
@@ -55,56 +66,93 @@ impl Stream {
 
 pub struct Parceller {
     way: Way,
+    maker: u8,
+    effort: Effort,
+    most_bytes: usize,
     /// Each made at first use, since it takes megabytes.
-    streams: [Option<Packer>; STRENGTHS.len()],
+    streams: [Option<(Strength, Packer)>; STRENGTHS.len()],
+    /// See [`Parcel::ended`].
+    ended: u8,
+    /// The bytes of its parcels since it last rested.
+    packed_bytes: usize,
+    last_ticket: Ticket,
+    open: OpenParcel,
+}
+
+#[derive(Default)]
+struct OpenParcel {
     outlines: Vec<Outline>,
     new: [Vec<u8>; 2],
     stored: Vec<(Ticket, Nameless)>,
-    last_ticket: Ticket,
     bytes: usize,
-    /// How far compression is behind the time that it has earned.
-    debt: Duration,
+    described_bytes: usize,
+    text_bytes: usize,
 }
 
 impl Parceller {
-    pub fn new(way: Way) -> Self {
-        let (streams, outlines, new, stored, last_ticket, bytes, debt) = Default::default();
-        Self { way, streams, outlines, new, stored, last_ticket, bytes, debt }
+    pub fn new(way: Way, maker: u8) -> Self {
+        let (streams, ended, packed_bytes, last_ticket, open) = Default::default();
+        let (effort, most_bytes) = (Effort::Strong, PARCEL_BYTES);
+        Self { way, maker, effort, most_bytes, streams, ended, packed_bytes, last_ticket, open }
     }
 
     pub fn way(&self) -> Way {
         self.way
     }
 
-    /// The sender has been idle, or held up by the link, for `waited`, and then busy for `worked`.
-    pub fn handle_timing(&mut self, waited: Duration, worked: Duration) {
-        self.debt = (self.debt.saturating_sub(waited * WORK_PER_WAIT) + worked).min(MAX_DEBT);
+    pub fn maker(&self) -> u8 {
+        self.maker
+    }
+
+    /// For the parcels that follow.
+    pub fn set(&mut self, effort: Effort, most_bytes: usize) {
+        (self.effort, self.most_bytes) = (effort, most_bytes);
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes >= PARCEL_BYTES
+        let OpenParcel { outlines, stored, bytes, described_bytes, .. } = &self.open;
+        *bytes >= self.most_bytes
+            || *described_bytes >= MAX_DESCRIBED_BYTES
+            || outlines.len() + stored.len() >= MAX_ANSWERS
     }
 
     pub fn is_empty(&self) -> bool {
-        self.bytes == 0
+        self.open.bytes == 0
+    }
+
+    /// How much of what has been added would gain from more effort.
+    pub fn text_bytes(&self) -> usize {
+        self.open.text_bytes
+    }
+
+    /// Whether it may hold more than a megabyte or two.
+    pub fn is_large(&self) -> bool {
+        self.packed_bytes >= PARCEL_BYTES
     }
 
     /// Adds `blob` in the form that is cheapest to send. Returns about what it weighs.
     pub fn add_blob(&mut self, store: &Store, ticket: Ticket, blob: Blob, hint: Option<&Hint>) -> usize {
-        let has_time = self.debt < QUICK_UNTIL;
-        let described = (has_time || hint.is_some()).then(|| store.describe(&blob, hint).ok()).flatten();
+        let prefers_stored = self.effort == Effort::Least && blob.len() >= AS_STORED_FROM_BYTES;
+        let described = match self.effort {
+            _ if prefers_stored && hint.is_none() => None,
+            Effort::Strong => store.describe(&blob, hint).ok(),
+            _ => store.describe_in_haste(&blob, hint).ok(),
+        };
+        self.open.described_bytes += blob.plain_bytes();
+        let is_text = blob.is_compressed() || blob.len() < NOISE_FROM_BYTES;
         match described {
-            Some(mut described) if has_time || described.delta.size_bytes() < blob.len() => {
+            Some(mut described) if !prefers_stored || described.delta.size_bytes() < blob.len() => {
                 let bytes = self.weigh(described.delta.size_bytes());
-                let is_text = blob.is_compressed() || blob.len() < NOISE_FROM_BYTES;
                 let texture = if is_text { Texture::Text } else { Texture::Noise };
                 let new = (texture, described.delta.new.len());
-                self.new[texture as usize].append(&mut described.delta.new);
+                self.open.text_bytes += usize::from(is_text) * new.1;
+                self.open.new[texture as usize].append(&mut described.delta.new);
                 self.outline(ticket, Answer::Described(described), new) + bytes.min(blob.len())
             }
             _ => {
                 let bytes = self.weigh(ANSWER_BYTES + blob.len());
-                self.stored.push((ticket, blob.without_name()));
+                self.open.text_bytes += usize::from(is_text) * blob.plain_bytes();
+                self.open.stored.push((ticket, blob.without_name()));
                 bytes
             }
         }
@@ -117,39 +165,61 @@ impl Parceller {
 
     fn outline(&mut self, ticket: Ticket, answer: Answer, new: (Texture, usize)) -> usize {
         let last = std::mem::replace(&mut self.last_ticket, ticket);
-        self.outlines.push(Outline { distance: ticket.0.wrapping_sub(last.0) as i32, answer, new });
+        self.open.outlines.push(Outline { distance: ticket.0.wrapping_sub(last.0) as i32, answer, new });
         self.weigh(ANSWER_BYTES)
     }
 
     fn weigh(&mut self, bytes: usize) -> usize {
-        self.bytes += bytes;
+        self.open.bytes += bytes;
         bytes
     }
 
     /// Everything added since the last parcel, as one message.
     pub fn close(&mut self) -> io::Result<Vec<u8>> {
-        let is_quick = self.way == Way::Express || self.debt >= STRONG_UNTIL;
-        let (outlines, [text, noise]) = (take(&mut self.outlines), take(&mut self.new));
+        let OpenParcel { outlines, new: [text, noise], stored, bytes: plain, .. } = take(&mut self.open);
+        self.packed_bytes += plain;
+        let (is_quick, strength) = match self.effort {
+            _ if self.way == Way::Express => (true, EXPRESS),
+            Effort::Strong => (false, if self.is_large() { STRONG } else { STRONG_START }),
+            Effort::Level(level) => (true, Strength::quick(level)),
+            Effort::Least => (true, Strength::quick(1)),
+        };
         let outlines = if outlines.is_empty() { Vec::new() } else { codec::encode(&outlines) };
         let [for_text, for_noise] = Stream::for_new_bytes(is_quick);
-        let (outlines, stored) = (self.pack(Stream::Outlines, outlines)?, take(&mut self.stored));
-        let new = [self.pack(for_text, text)?, self.pack(for_noise, noise)?];
-        let ([text, noise], plain) = (new.each_ref().map(Bytes::len), take(&mut self.bytes));
+        let outlines = self.pack(Stream::Outlines, LIGHT, outlines)?;
+        let new = [self.pack(for_text, strength, text)?, self.pack(for_noise, REPEATS, noise)?];
+        let [text, noise] = new.each_ref().map(Bytes::len);
         tracing::trace!(way = ?self.way, is_quick, plain, outlines = outlines.len(), text, noise, "parcel");
-        Ok(codec::encode(&Parcel { outlines, new, is_quick, stored }))
+        let (maker, ended) = (self.maker, take(&mut self.ended));
+        Ok(codec::encode(&Parcel { outlines, new, is_quick, stored, maker, ended }))
     }
 
-    fn pack(&mut self, stream: Stream, plain: Vec<u8>) -> io::Result<Bytes> {
+    /// Ends its streams, to free their memory. Returns a parcel that has the receiver do the same.
+    pub fn rest(&mut self) -> io::Result<Vec<u8>> {
+        (self.streams, self.packed_bytes) = Default::default();
+        self.ended = (1 << STRENGTHS.len()) - 1;
+        self.close()
+    }
+
+    fn pack(&mut self, stream: Stream, strength: Strength, plain: Vec<u8>) -> io::Result<Bytes> {
         match &mut self.streams[stream as usize] {
             _ if plain.is_empty() => Ok(Bytes::new()),
-            Some(packer) => packer.pack(&[plain]),
-            unused => unused.insert(Packer::with(STRENGTHS[stream as usize])?).pack(&[plain]),
+            Some((its, packer)) if *its == strength => packer.pack(&[plain]),
+            other => {
+                self.ended |= u8::from(other.take().is_some()) << stream as u8;
+                other.insert((strength, Packer::with(&strength)?)).1.pack(&[plain])
+            }
         }
     }
 }
 
 #[derive(Default)]
 pub struct Opener {
+    makers: [FromMaker; MAX_MAKERS],
+}
+
+#[derive(Default)]
+struct FromMaker {
     streams: [Option<Unpacker>; STRENGTHS.len()],
     last_ticket: Ticket,
 }
@@ -160,8 +230,12 @@ impl Opener {
         if message.len() > MAX_MESSAGE_BYTES {
             return Err(refuse("is too long"));
         }
-        let Parcel { outlines, new: [text, noise], is_quick, stored } = codec::decode(message)?;
-        let outlines: Vec<Outline> = match self.unpack(Stream::Outlines, &outlines)? {
+        let Parcel { outlines, new: [text, noise], is_quick, stored, maker, ended } = codec::decode(message)?;
+        let from = self.makers.get_mut(usize::from(maker)).ok_or_else(|| refuse("is from no maker"))?;
+        for (number, stream) in from.streams.iter_mut().enumerate() {
+            stream.take_if(|_| ended >> number & 1 == 1);
+        }
+        let outlines: Vec<Outline> = match from.unpack(Stream::Outlines, &outlines)? {
             plain if plain.is_empty() => Vec::new(),
             plain => codec::decode(&plain)?,
         };
@@ -169,25 +243,27 @@ impl Opener {
             return Err(refuse("has too many answers"));
         }
         let [for_text, for_noise] = Stream::for_new_bytes(is_quick);
-        let new = [self.unpack(for_text, &text)?, self.unpack(for_noise, &noise)?];
+        let new = [from.unpack(for_text, &text)?, from.unpack(for_noise, &noise)?];
         let (mut new, mut answers) = (new.each_ref().map(Vec::as_slice), Vec::new());
         for Outline { distance, mut answer, new: (texture, length) } in outlines {
             let bytes = new[texture as usize].split_off(..length).ok_or_else(|| refuse("is cut short"))?;
             if let Answer::Described(described) = &mut answer {
                 described.delta.new = bytes.to_vec();
             }
-            self.last_ticket = Ticket(self.last_ticket.0.wrapping_add_signed(distance));
-            answers.push((self.last_ticket, answer));
+            from.last_ticket = Ticket(from.last_ticket.0.wrapping_add_signed(distance));
+            answers.push((from.last_ticket, answer));
         }
         answers.extend(stored.into_iter().map(|(ticket, blob)| (ticket, Answer::Stored(blob))));
         Ok(answers)
     }
+}
 
+impl FromMaker {
     fn unpack(&mut self, stream: Stream, packed: &[u8]) -> io::Result<Vec<u8>> {
         let unpacker = match &mut self.streams[stream as usize] {
             _ if packed.is_empty() => return Ok(Vec::new()),
             Some(unpacker) => unpacker,
-            unused => unused.insert(Unpacker::with(STRENGTHS[stream as usize])?),
+            unused => unused.insert(Unpacker::with(&STRENGTHS[stream as usize])?),
         };
         unpacker.unpack(packed, MAX_MESSAGE_BYTES)
     }
@@ -200,7 +276,7 @@ mod tests {
     #[test]
     fn a_full_parcel_is_taken_and_a_fuller_one_is_not() {
         for extra in [0, 1] {
-            let mut parceller = Parceller::new(Way::Bulk);
+            let mut parceller = Parceller::new(Way::Bulk, 0);
             while !parceller.is_full() {
                 parceller.add(Ticket(0), Answer::Lack);
             }
@@ -210,17 +286,24 @@ mod tests {
     }
 
     #[test]
-    fn a_sender_that_falls_behind_steps_down_and_is_still_understood() {
+    fn makers_that_change_their_effort_and_rest_are_still_understood() {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::open(dir.path(), Default::default()).unwrap();
-        let (mut parceller, mut opener) = (Parceller::new(Way::Bulk), Opener::default());
-        let mut forms = Vec::new();
-        for (number, (waited_ms, worked_ms)) in
-            [(0, 0), (0, 500), (0, 500), (100, 0), (500, 0)].into_iter().enumerate()
-        {
-            let id = store.save(format!("frame {number} ").repeat(100).as_bytes()).unwrap().content.into();
+        let mut makers = [0, 1].map(|maker| Parceller::new(Way::Bulk, maker));
+        let mut opener = Opener::default();
+        let (strong, quick) = ((Effort::Strong, "strong"), (Effort::Level(9), "quick"));
+        let steps =
+            [strong, strong, quick, (Effort::Level(3), "quick"), (Effort::Least, "stored"), quick, strong];
+        for (number, (effort, expected)) in steps.repeat(4).into_iter().enumerate() {
+            let text = String::from_iter((0..1000).map(|_| format!("{number} {:x}", rand::random::<u128>())));
+            let id = store.save(&text.as_bytes()[..16 << 10]).unwrap().content.into();
             let (blob, ticket) = (store.get(id).unwrap(), Ticket(number as u32));
-            parceller.handle_timing(Duration::from_millis(waited_ms), Duration::from_millis(worked_ms));
+            let parceller = &mut makers[number % 5 / 4];
+            if number % 11 == 10 {
+                assert!(opener.open(&parceller.rest().unwrap()).unwrap().is_empty());
+                assert!(opener.makers[number % 5 / 4].streams.iter().all(Option::is_none));
+            }
+            parceller.set(effort, PARCEL_BYTES);
             parceller.add_blob(&store, ticket, blob.clone(), None);
             let message = parceller.close().unwrap();
             let is_quick = codec::decode::<Parcel>(&message).unwrap().is_quick;
@@ -228,13 +311,13 @@ mod tests {
                 (got, Answer::Stored(stored)) if got == ticket => ("stored", stored.named(id)),
                 (got, Answer::Described(described)) if got == ticket => (
                     if is_quick { "quick" } else { "strong" },
-                    store.reconstruct(id, &described, None).unwrap(),
+                    store.reconstruct(id, &described, None).unwrap().blob().clone(),
                 ),
                 other => panic!("{other:?}"),
             };
-            assert_eq!(received, blob);
-            forms.push(form);
+            assert_eq!((form, received), (expected, blob));
         }
-        assert_eq!(forms, ["strong", "quick", "stored", "quick", "strong"]);
+        let mut stranger = Parceller::new(Way::Bulk, MAX_MAKERS as u8);
+        assert!(opener.open(&stranger.rest().unwrap()).is_err());
     }
 }

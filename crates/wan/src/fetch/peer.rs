@@ -10,9 +10,10 @@ use super::class::{ByClass, Class, Order};
 use super::job::Key;
 use super::message::{Ask, MAX_ASKS, Ticket};
 
-/// The bytes that one file may have asked for and not received. The longest and fastest link holds
-/// 1.5 MB, but these are counted before compression and deltas.
-pub const FILE_WINDOW_BYTES: u64 = 16 << 20;
+/// The bytes that one file may have asked for and not received. They are counted before compression and deltas,
+/// which can be a hundredth of that on the wire. So the window grows to what has come in about the last second.
+const FILE_WINDOW_BYTES: u64 = 16 << 20;
+const MAX_WINDOW_BYTES: u64 = 256 << 20;
 
 /// The same for a class whose files come one after another. Asking further ahead would only fix
 /// versions that may yet be superseded.
@@ -35,6 +36,8 @@ pub struct Peer {
     doublings: u32,
     load: ByClass<Load>,
     next_ticket: Ticket,
+    /// The bytes of what has been answered, each counting for less as the seconds pass, and when that was reckoned.
+    lately: (f64, Duration),
 }
 
 #[derive(Default)]
@@ -48,10 +51,18 @@ impl Peer {
         self.round_trip >= Some(FAR_AWAY)
     }
 
+    pub fn file_window_bytes(&self) -> u64 {
+        (self.lately.0 as u64).clamp(FILE_WINDOW_BYTES, MAX_WINDOW_BYTES)
+    }
+
     /// How many more blobs, and bytes, may be asked for.
     pub fn room(&self, class: Class) -> Option<(usize, u64)> {
         let Load { asks, bytes } = self.load[class];
-        let window = if class.order() == Order::InTurn { u64::MAX } else { CLASS_WINDOW_BYTES };
+        let window = if class.order() == Order::InTurn {
+            u64::MAX
+        } else {
+            CLASS_WINDOW_BYTES.max(self.file_window_bytes())
+        };
         (asks < MAX_ASKS && bytes < window).then(|| (MAX_ASKS - asks, window - bytes))
     }
 
@@ -61,6 +72,11 @@ impl Peer {
 
     pub fn has_been_asked(&self, id: BlobId) -> bool {
         self.asked_ids.contains(&id)
+    }
+
+    #[cfg(test)]
+    pub fn asked(&self, ticket: Ticket) -> Option<&Ask> {
+        self.asked.get(&ticket).map(|(ask, ..)| ask)
     }
 
     /// Notes an ask. They must reach the peer in the order in which they are noted.
@@ -80,6 +96,8 @@ impl Peer {
         self.load[class].asks -= 1;
         self.load[class].bytes -= bytes;
         self.asked_ids.remove(&ask.id);
+        let (earlier, at) = self.lately;
+        self.lately = (earlier * (-now.saturating_sub(at).as_secs_f64()).exp() + bytes as f64, now);
         self.doublings = MAX_DOUBLINGS.min(self.doublings + u32::from(self.is_silent));
         (self.heard_at, self.is_silent) = (now, false);
         Some(ask)

@@ -1,12 +1,13 @@
 //! Answering one peer's asks from the store.
 
 use std::io;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_content::Store;
 use hawser_model::SiteId;
 use parking_lot::Mutex;
 
+use super::gears::Labour;
 use super::ledger::Ledger;
 use super::message::Answer;
 use super::parcel::Parceller;
@@ -28,6 +29,7 @@ pub struct Supplied {
     pub unmet: Vec<Pending>,
     /// The peer is being told that something is lacking.
     pub lacked: bool,
+    pub labour: Labour,
 }
 
 impl Supplier {
@@ -38,7 +40,7 @@ impl Supplier {
         queue: &Mutex<AskQueue>,
         ledger: &Mutex<Ledger>,
     ) -> io::Result<Supplied> {
-        let mut supplied = Supplied::default();
+        let (mut supplied, began) = (Supplied::default(), Instant::now());
         while !self.parceller.is_full() && supplied.unmet.len() < MAX_UNMET {
             let Some(pending) = queue.lock().pop(self.parceller.way()) else { break };
             let blob = match &pending.search {
@@ -63,6 +65,7 @@ impl Supplier {
             };
             queue.lock().answered(class, bytes);
         }
+        supplied.labour = Labour { text_bytes: self.parceller.text_bytes(), other_time: began.elapsed() };
         if !self.parceller.is_empty() {
             supplied.message = Some(self.parceller.close()?);
         }

@@ -4,31 +4,36 @@ use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use hawser_content::{Blob, Error, MAX_BLOB_BYTES};
+use hawser_content::{Error, MAX_BLOB_BYTES};
 use hawser_model::SiteId;
 
 use super::Puller;
 use crate::fetch::class::Class;
 use crate::fetch::job::Key;
-use crate::fetch::message::{Answer, Approach, Ask, MAX_REFERRALS, Request, Ticket};
-use crate::fetch::peer::FILE_WINDOW_BYTES;
+use crate::fetch::message::{Ask, Request, Ticket};
 use crate::fetch::queue::Search;
-
-/// What an answer comes to.
-enum Outcome {
-    Blob(Blob),
-    Lack,
-    Refer(Vec<SiteId>),
-    /// It was a delta that could not be applied here.
-    NoBase,
-}
+use crate::fetch::rebuild::Outcome;
 
 impl Puller {
-    pub fn handle_answer(&mut self, now: Duration, from: SiteId, ticket: Ticket, answer: Answer) {
+    /// A link's part and the puller's in one.
+    #[cfg(test)]
+    pub fn handle_answer(
+        &mut self,
+        now: Duration,
+        from: SiteId,
+        ticket: Ticket,
+        answer: crate::fetch::message::Answer,
+    ) {
+        if let Some(ask) = self.peers.get(&from).and_then(|peer| peer.asked(ticket)) {
+            self.handle_outcome(now, from, ticket, Outcome::of(&self.store, ask, answer));
+        }
+    }
+
+    pub fn handle_outcome(&mut self, now: Duration, from: SiteId, ticket: Ticket, outcome: Outcome) {
         let Some(peer) = self.peers.get_mut(&from) else { return };
         let was_silent = peer.is_silent;
         let Some(ask) = peer.answer(now, ticket) else { return };
-        let (file, Ask { id, hint, approach, .. }) = (ask.file(), ask);
+        let (file, id) = (ask.file(), ask.id);
         if was_silent {
             self.handle_new_source();
         }
@@ -36,24 +41,12 @@ impl Puller {
             Entry::Occupied(flight) if flight.get().0 == from => Some(flight.remove().1),
             _ => None,
         };
-        let outcome = match answer {
-            Answer::Stored(blob) => Outcome::Blob(blob.named(id)),
-            Answer::Described(described) => match self.store.reconstruct(id, &described, hint.as_ref()) {
-                Ok(blob) => Outcome::Blob(blob),
-                Err(_) if hint.is_some() => Outcome::NoBase,
-                Err(_) => Outcome::Lack,
-            },
-            Answer::Refer(sites) if approach == Approach::First && sites.len() <= MAX_REFERRALS => {
-                Outcome::Refer(sites)
-            }
-            Answer::Refer(_) | Answer::Lack => Outcome::Lack,
-        };
         // An answer that had been given up on has cost the link as much as any other.
         let keys = match (keys, &outcome) {
             (Some(keys), _) => keys,
             (None, Outcome::Blob(blob)) => match self.by_file.get(&file) {
                 Some(&key) => vec![key],
-                None => return self.keep_for_later(file, blob),
+                None => return self.keep_for_later(file, blob.blob()),
             },
             (None, _) => return,
         };
@@ -71,8 +64,9 @@ impl Puller {
     fn apply(&mut self, now: Duration, from: SiteId, key: Key, outcome: &Outcome) {
         let Some(job) = self.jobs.get_mut(&key) else { return };
         match outcome {
-            Outcome::Blob(blob) => match job.assembly.accept(blob) {
+            Outcome::Blob(checked) => match job.assembly.accept_checked(checked) {
                 Ok(()) => {
+                    let blob = checked.blob();
                     job.route.tried.clear();
                     job.advanced_at = now;
                     job.fetched_bytes += blob.len() as u64;
@@ -82,15 +76,16 @@ impl Puller {
                     let file = job.file;
                     self.pass_on(file, blob);
                 }
-                Err(error @ Error::Invalid { .. }) => {
-                    tracing::warn!(peer = %from, %error, "a peer sent bad content");
-                    self.pass_over(key, from);
-                }
+                Err(error @ Error::Invalid { .. }) => self.apply(now, from, key, &Outcome::Bad(error)),
                 Err(error) => {
                     job.assembly.retry();
                     self.pause(now, &error);
                 }
             },
+            Outcome::Bad(error) => {
+                tracing::warn!(peer = %from, %error, "a peer sent bad content");
+                self.pass_over(key, from);
+            }
             Outcome::Lack => self.pass_over(key, from),
             Outcome::Refer(sites) => {
                 job.assembly.retry();
@@ -191,7 +186,7 @@ impl Puller {
             peer.ready[class].remove(&(turn, key));
             let job = self.jobs.get_mut(&key).expect("a job leaves its line when it ends");
             let (_, approach) = job.route.source.expect("a job is in line only for its source");
-            let window = FILE_WINDOW_BYTES.saturating_sub(job.assembly.requested_bytes());
+            let window = peer.file_window_bytes().saturating_sub(job.assembly.requested_bytes());
             let needed = match job.settling && job.class != Class::Urgent {
                 true => job.assembly.request_way_in(),
                 false => job.assembly.request(max_blobs, max_bytes.min(window).min(*disk_bytes + 1)),

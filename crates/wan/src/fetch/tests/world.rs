@@ -127,7 +127,7 @@ impl World {
         let round_trip = Duration::from_millis(self.sites[a].round_trip_ms.max(self.sites[b].round_trip_ms));
         for (from, to) in [(a, b), (b, a)] {
             let ways = WAYS.map(|way| {
-                let (store, parceller) = (self.sites[from].store.clone(), Parceller::new(way));
+                let (store, parceller) = (self.sites[from].store.clone(), Parceller::new(way, 0));
                 (Supplier { peer: id(to), store, parceller }, Opener::default())
             });
             self.links.insert((from, to), Supply { queue: Mutex::default(), ways });

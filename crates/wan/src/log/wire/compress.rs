@@ -8,7 +8,8 @@ use bytes::Bytes;
 use zstd::stream::raw::{CParameter, DParameter, Decoder, InBuffer, Operation, OutBuffer};
 use zstd::stream::write::Encoder;
 
-/// How hard a stream is compressed. Both ends must use the same.
+/// How hard a stream is compressed. The receiver's window must be at least the sender's.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Strength {
     level: i32,
     window_log: u32,
@@ -19,6 +20,12 @@ pub(crate) struct Strength {
 impl Strength {
     const fn new(level: i32, window_log: u32, table_log: u32) -> Self {
         Self { level, window_log, table_log, seeks_long_repeats: false }
+    }
+
+    /// For content, when [`STRONG`] is too slow. From level 12 down to 3 it is 7 to 50 times as fast, for
+    /// a tenth to a quarter more bytes.
+    pub(crate) const fn quick(level: i32) -> Self {
+        Self::new(level, 22, if level > 6 { 20 } else { 18 })
     }
 }
 
@@ -31,8 +38,11 @@ pub(crate) const LIGHT: Strength = Strength::new(6, 16, 14);
 /// For content: keeps up with the slower links, in some 30 MB for each.
 pub(crate) const STRONG: Strength = Strength::new(17, 23, 21);
 
-/// For content: ten times as fast, for about a tenth more bytes.
-pub(crate) const QUICK: Strength = Strength::new(9, 22, 20);
+/// The same for a link's first few kilobytes, in a fiftieth of the memory.
+pub(crate) const STRONG_START: Strength = Strength::new(17, 17, 15);
+
+/// For fresh saves, which are few and must not wait.
+pub(crate) const EXPRESS: Strength = Strength::new(9, 21, 17);
 
 /// For content that does not compress, but may repeat another file's. It costs next to no time.
 pub(crate) const REPEATS: Strength = Strength { seeks_long_repeats: true, ..Strength::new(1, 22, 14) };
