@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Result, ensure};
@@ -29,6 +29,9 @@ const CLIENTS: usize = 32;
 /// A backlog has this floor, unless that takes more than so many units.
 const FLOOR_SECONDS: f64 = 20.0;
 const MAX_UNITS: f64 = 2000.0;
+
+/// After this long the sites have given their link up, and with it what they knew of its rate.
+const LEAST_CUT: Duration = Duration::from_secs(12);
 
 /// How long people are timed before the link returns.
 const QUIET: Duration = Duration::from_secs(15);
@@ -150,8 +153,10 @@ impl Case<'_> {
         bed.prepare()?;
         bed.deliver_all()?;
         bed.lab.cut(SITES[1])?;
+        let cut = Instant::now();
         work.carry_out(&root)?;
         bed.prepare()?;
+        thread::sleep(LEAST_CUT.saturating_sub(cut.elapsed()));
         Ok(Backlog { bed, expected: work.after, floor_bytes: units * self.floor_bytes_per_unit })
     }
 
