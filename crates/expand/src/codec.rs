@@ -2,18 +2,22 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::deflate::corrections::Corrections;
 use crate::order::Order;
-use crate::zlib::{Deflater, Settings};
-use crate::{dwg, guarded};
+use crate::deflate::zlib::{Deflater, Settings};
+use crate::{dwg, guarded, jpeg};
+use crate::numbers::Columns;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Codec {
     Zlib(Settings),
     /// Deflate, with the places where it differs from a prediction.
-    Preflate(Vec<u8>),
+    Deflate(Corrections),
     Scatter(Order),
     DwgMasks,
     DwgPage,
+Jpeg,
+Numbers(Columns),
 }
 
 impl Codec {
@@ -24,10 +28,12 @@ impl Codec {
                 Deflater::new(*settings)?.deflate(text, true, &mut packed);
                 Some(packed)
             }
-            Self::Preflate(corrections) => preflate_rs::recreate_whole_deflate_stream(text, corrections).ok(),
+            Self::Deflate(corrections) => corrections.pack(text, 0),
             Self::Scatter(order) => order.scatter(text),
             Self::DwgMasks => Some(dwg::toggle_masks(text)),
             Self::DwgPage => dwg::pack(text),
+Self::Jpeg => jpeg::pack(text),
+Self::Numbers(columns) => columns.pack(text),
         })
     }
 

@@ -7,6 +7,7 @@
 use std::mem::take;
 
 use crate::find::u32_at;
+use crate::{common_length, copy_back};
 
 pub const MAGICS: [&[u8]; 4] = [b"AC1018", b"AC1024", b"AC1027", b"AC1032"];
 
@@ -88,13 +89,9 @@ fn decode(mut body: &[u8], text: &mut Vec<u8>) -> Option<Matches> {
             }
         };
         if length > 0 {
-            let from = text.len().checked_sub(distance).filter(|_| text.len() + length <= MOST_TEXT)?;
-            matches.push((text.len(), Match { length, distance }));
-            let end = text.len() + length;
-            while text.len() < end {
-                text.extend_from_within(from..text.len().min(from + end - text.len()));
-            }
-        }
+matches.push((Some(text.len()).filter(|at| at + length <= MOST_TEXT)?, Match { length, distance }));
+copy_back(text, distance, length)?;
+}
         text.extend_from_slice(body.split_off(..literals).filter(|_| text.len() + literals <= MOST_TEXT)?);
     }
 }
@@ -143,7 +140,7 @@ fn play(
     while at < text.len() {
         let copy = |start: u16, least: usize| {
             let from = usize::from(start).checked_sub(1)?;
-            let length = text[from..].iter().zip(&text[at..]).take_while(|(a, b)| a == b).count();
+            let length = common_length(&text[from..], &text[at..]);
             (length >= least).then_some(Match { length, distance: at - from })
         };
         let (mut best, mut second) = (None, None);

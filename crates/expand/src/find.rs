@@ -1,6 +1,6 @@
 //! Says where a stream may start. It only guesses: unpacking decides.
 
-use crate::zlib::{Inflater, Stop};
+use crate::deflate::zlib::{Inflater, Stop};
 use crate::{dwg, ole, png};
 
 /// What may start at some place.
@@ -9,7 +9,8 @@ pub enum Sign {
     /// After a header of this length.
     Deflate(usize),
     Png,
-    Ole,
+Jpeg,
+Ole,
     Dwg,
     DwgPage,
 }
@@ -64,7 +65,8 @@ fn may_have_sign(block: &[u8; BLOCK + 1]) -> bool {
             | (first == 0x1f) & (second == 0x8b)
             | (first == 0x78) & ((second == 0x01) | (second == 0x5e) | (second == 0x9c) | (second == 0xda))
             | (first == 0x89) & (second == b'P')
-            | (first == 0xd0) & (second == 0xcf)
+            | (first == 0xff) & (second == 0xd8)
+| (first == 0xd0) & (second == 0xcf)
             | (first == b'A') & (second == b'C')
             | (first == 0x3b) & (second < 0x0f);
     }
@@ -79,7 +81,8 @@ fn sign(data: &[u8]) -> Option<Sign> {
         }
         [0x1f, 0x8b, 8, flags @ 0..32, ..] => gzip_header(data, *flags).map(Sign::Deflate),
         [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..] => Some(Sign::Deflate(2)),
-        [0x89, ..] if data.starts_with(png::MAGIC) => Some(Sign::Png),
+        [0xff, 0xd8, 0xff, 0xc0..=0xfe, ..] => Some(Sign::Jpeg),
+[0x89, ..] if data.starts_with(png::MAGIC) => Some(Sign::Png),
         [0xd0, ..] if data.starts_with(ole::MAGIC) => Some(Sign::Ole),
         [b'A', b'C', ..] if dwg::MAGICS.iter().any(|magic| data.starts_with(magic)) => Some(Sign::Dwg),
         [0x3b, ..] if dwg::body(data).is_some() => Some(Sign::DwgPage),

@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::Codec;
-use crate::long::{Packer, Piece};
+use crate::deflate::long::{Packer, Piece};
 use crate::{FORM, limits};
 
 /// A segment ends when its text and recipe have come to this.

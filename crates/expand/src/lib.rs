@@ -17,15 +17,15 @@ mod deflate;
 mod dwg;
 mod find;
 mod form;
+mod jpeg;
 mod kept;
+mod numbers;
 pub mod limits;
-mod long;
 mod ole;
 mod order;
 mod png;
 mod walk;
 mod window;
-mod zlib;
 
 use std::io::{self, Read, Write};
 
@@ -55,12 +55,12 @@ pub struct Expanded {
 
 /// Whether a file that starts with `head` is of a kind that expands. If not, it is not worth reading.
 pub fn may_gain(head: &[u8]) -> bool {
-    find::is_known(&head[..head.len().min(HEAD_BYTES)])
+    find::is_known(head) || numbers::Table::recognise(head).is_some()
 }
 
 /// Lists the streams of an old version. This only unpacks, and so is quick.
 pub fn list(mut old: impl Read) -> io::Result<Streams> {
-    let mut streams = Streams::default();
+    let mut streams = Streams::of_some_version();
     Walk::new(Goal::List(&mut streams), &mut io::sink()).file(&mut old)?;
     Ok(streams)
 }
@@ -91,4 +91,27 @@ pub fn rebuild(mut form: impl Read, file_bytes: u64, mut file: impl Write) -> io
 /// Runs a parser, whose panic is only a refusal.
 fn guarded<T>(parse: impl FnOnce() -> Option<T>) -> Option<T> {
     std::panic::catch_unwind(std::panic::AssertUnwindSafe(parse)).ok().flatten()
+}
+
+/// How many bytes the two have in common at their starts.
+#[inline]
+fn common_length(one: &[u8], other: &[u8]) -> usize {
+    let mut length = 0;
+    for (one, other) in one.as_chunks().0.iter().zip(other.as_chunks().0) {
+        match u64::from_le_bytes(*one) ^ u64::from_le_bytes(*other) {
+            0 => length += 8,
+            difference => return length + difference.trailing_zeros() as usize / 8,
+        }
+    }
+    length + one[length..].iter().zip(&other[length..]).take_while(|(one, other)| one == other).count()
+}
+
+/// Appends `length` bytes, each the same as the one `distance` before it.
+#[inline]
+fn copy_back(text: &mut Vec<u8>, distance: usize, length: usize) -> Option<()> {
+    let (from, end) = (text.len().checked_sub(distance)?, text.len() + length);
+    while text.len() < end {
+        text.extend_from_within(from..text.len().min(from + end - text.len()));
+    }
+    Some(())
 }

@@ -18,5 +18,8 @@ pub const EXPANSION: u64 = 64;
 /// How many more may be unpacked in any file.
 pub const FREE_BYTES: u64 = 32 << 20;
 
+/// The longest side of a JPEG that is recoded, in pixels. Each takes up to six bytes of memory.
+pub const PICTURE_SIDE: u32 = 8192;
+
 /// The most streams of an old version that are remembered.
 pub const STREAMS: usize = 1 << 20;

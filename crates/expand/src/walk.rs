@@ -8,11 +8,12 @@ use crate::deflate::Guesser;
 use crate::find::{self, Sign};
 use crate::form::{Step, Writer};
 use crate::kept::{Flags, Shared, Streams};
-use crate::long::Unpacker;
+use crate::deflate::long::Unpacker;
 use crate::order::Order;
+use crate::numbers::{self, Table};
 use crate::window::Window;
-use crate::zlib::{Inflater, Stop};
-use crate::{Expanded, HEAD_BYTES, dwg, guarded, limits, ole, png};
+use crate::deflate::zlib::{Inflater, Stop};
+use crate::{Expanded, HEAD_BYTES, dwg, guarded, jpeg, limits, ole, png};
 
 /// A shorter stream gains less than its recipe costs.
 const LEAST_BYTES: usize = 48;
@@ -48,6 +49,8 @@ struct Stream {
 
 enum Found {
     Stream(Stream),
+/// With the place of its scans.
+Jpeg(Range<usize>),
     /// After a header of this length.
     Long(usize),
 }
@@ -65,7 +68,7 @@ impl<'a, 'old> Walk<'a, 'old> {
             goal,
             out,
             inflater: Inflater::new(),
-            guesser: Guesser::new(),
+            guesser: Guesser::default(),
             read: 0,
             spent: 0,
             opened: 0,
@@ -77,7 +80,16 @@ impl<'a, 'old> Walk<'a, 'old> {
     pub fn file(mut self, file: &mut dyn Read) -> io::Result<Expanded> {
         let mut window = Window::new(file);
         window.fill(HEAD_BYTES)?;
-        self.has_bare_streams = find::has_bare_streams(window.rest());
+        if let Some(table) = self.table(window.rest()) {
+ while !window.rest().is_empty() {
+  window.fill(numbers::PIECE_BYTES)?;
+  let (offset, length) = (window.read - window.rest().len() as u64, window.rest().len().min(numbers::PIECE_BYTES));
+  self.numbers(&table, &window.rest()[..length], offset)?;
+  window.advance(length);
+  window.fill(1)?;
+ }
+}
+self.has_bare_streams = find::has_bare_streams(window.rest());
         if find::is_container(window.rest()) {
             window.fill(limits::WHOLE_BYTES)?;
         }
@@ -130,7 +142,13 @@ impl<'a, 'old> Walk<'a, 'old> {
                     range.start = written;
                     self.stream(&data[at..][stream.packed], &stream.text, stream.codec, depth)?;
                 }
-                Some(Found::Long(header)) if depth == 0 => {
+                Some(Found::Jpeg(scans)) => {
+ self.out.text(&data[written..at])?;
+ written = at + scans.end;
+ range.start = written;
+ self.picture(&data[at..written], scans.start, depth)?;
+}
+Some(Found::Long(header)) if depth == 0 => {
                     self.out.text(&data[written..at + header])?;
                     return Ok(Searched::LongStreamAt(at + header));
                 }
@@ -152,7 +170,8 @@ impl<'a, 'old> Walk<'a, 'old> {
             Sign::Png => {
                 png::order(data, &mut self.spent).and_then(|(length, order)| gathered(length, order))?
             }
-            Sign::Ole if is_whole => gathered(data.len(), ole::order(data)?)?,
+            Sign::Jpeg => return jpeg::scans(data, &mut self.spent).map(Found::Jpeg),
+Sign::Ole if is_whole => gathered(data.len(), ole::order(data)?)?,
             Sign::Dwg if is_whole => (0..data.len(), dwg::toggle_masks(data), Codec::DwgMasks),
             Sign::Ole | Sign::Dwg => return None,
             Sign::DwgPage => {
@@ -198,7 +217,7 @@ impl<'a, 'old> Walk<'a, 'old> {
                 let codec = guarded(|| match codec {
                     _ if shared.keeps(packed) => None,
                     Some(codec) => codec.checked(text, packed),
-                    None => self.guesser.explain(packed, text),
+                    None => self.guesser.explain(packed, text, shared.has_no_base()),
                 });
                 if codec.is_none() {
                     return self.out.text(packed);
@@ -208,33 +227,74 @@ impl<'a, 'old> Walk<'a, 'old> {
             }
         };
         let opened = self.opened;
-        self.search(text, usize::from(is_container)..text.len(), depth + 1)?;
+        match self.table(text).filter(|_| depth + 1 < limits::DEPTH) {
+ Some(table) => self.numbers(&table, text, 0)?,
+ None => _ = self.search(text, usize::from(is_container)..text.len(), depth + 1)?,
+}
         if !is_container {
             self.opened = opened + packed.len() as u64;
         }
         codec.map_or(Ok(()), |codec| self.out.step(&Step::Close(codec)))
     }
 
-    /// Goes as far into the stream at the start of `window` as it can, and at least one byte.
+    fn picture(&mut self, picture: &[u8], first_scan: usize, depth: usize) -> io::Result<()> {
+ let scans = &picture[first_scan..];
+ match &mut self.goal {
+  Goal::List(streams) => streams.add(scans, depth),
+  Goal::Base(flags) => _ = flags.next(),
+  Goal::Form(shared) => if !shared.keeps(scans) { return self.recoded(picture, || Some((Codec::Jpeg, jpeg::recode(picture)?))); }
+ }
+ self.out.text(picture)
+}
+
+/// Numbers are recoded only if no delta is to be made, since a delta of the plain bytes is nearly always smaller.
+fn table(&self, head: &[u8]) -> Option<Table> {
+ matches!(&self.goal, Goal::Form(shared) if shared.has_no_base()).then(|| Table::recognise(head))?
+}
+
+fn numbers(&mut self, table: &Table, data: &[u8], mut offset: u64) -> io::Result<()> {
+ for piece in data.chunks(numbers::PIECE_BYTES) {
+  self.recoded(piece, || table.recode(piece, offset).map(|(columns, text)| (Codec::Numbers(columns), text)))?;
+  offset += piece.len() as u64;
+ }
+ Ok(())
+}
+
+fn recoded(&mut self, plain: &[u8], recode: impl FnOnce() -> Option<(Codec, Vec<u8>)>) -> io::Result<()> {
+ let checked = guarded(|| recode().and_then(|(codec, text)| Some((codec.checked(&text, plain)?, text))));
+ let Some((codec, text)) = checked else { return self.out.text(plain) };
+ self.opened += plain.len() as u64;
+ self.out.step(&Step::Open)?;
+ self.out.text(&text)?;
+ self.out.step(&Step::Close(codec))
+}
+
+/// Goes as far into the stream at the start of `window` as it can, and at least one byte.
     fn long_stream(&mut self, window: &mut Window) -> io::Result<()> {
-        let guesser = matches!(self.goal, Goal::Form(_)).then_some(&mut self.guesser);
-        let (mut unpacker, opened) = (Unpacker::new(window.rest(), guesser), self.opened);
+        let (mut unpacker, opened, mut used) = (Unpacker::new(), self.opened, 0);
+let (mut table, mut offset) = (None, 0);
         while self.allowance() > 0 {
             window.fill(limits::AHEAD_BYTES)?;
             self.read = window.read;
-            let Some(unpacked) = unpacker.next(window.rest()) else { break };
+            let unpacked = guarded(|| match self.goal { Goal::Form(_) => unpacker.next_piece(window.rest(), &mut self.guesser), _ => unpacker.next_text(window.rest()) });
+let Some(unpacked) = unpacked else { break };
             if let Some(piece) = unpacked.piece {
                 self.out.step(&Step::Open)?;
-                self.out.text(&unpacked.text)?;
-                self.out.step(&Step::ClosePiece(piece))?;
+                match table.get_or_insert_with(|| self.table(&unpacked.text)) {
+ Some(table) => self.numbers(table, &unpacked.text, offset)?,
+ None => self.out.text(&unpacked.text)?,
+}
+self.out.step(&Step::ClosePiece(piece))?;
             } else {
                 self.out.text(&unpacked.text)?;
             }
             self.spent += unpacked.text.len() as u64;
-            self.opened += unpacked.used as u64;
+            offset += unpacked.text.len() as u64;
+used += unpacked.used as u64;
             window.advance(unpacked.used);
         }
-        if self.opened == opened {
+        self.opened = opened + used;
+if used == 0 {
             self.out.text(&window.rest()[..1])?;
             window.advance(1);
         }
