@@ -11,6 +11,8 @@
 mod signals;
 mod watch;
 
+use std::cell::Cell;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Once};
 use std::thread;
 use std::time::Duration;
@@ -80,12 +82,29 @@ impl Worker {
     }
 }
 
+thread_local! {
+    static IS_CATCHING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs pure work on this thread, and gives nothing if it panics. A bare `catch_unwind` would not do, since a node
+/// aborts on any panic that is not contained. It costs nearly nothing, but does not see overflows or endless loops.
+pub fn catch<T>(work: impl FnOnce() -> T) -> Option<T> {
+    install_panic_hook();
+    let was_catching = IS_CATCHING.replace(true);
+    let outcome = catch_unwind(AssertUnwindSafe(work));
+    IS_CATCHING.set(was_catching);
+    outcome.ok()
+}
+
+fn install_panic_hook() {
+    static INSTALLED: Once = Once::new();
+    INSTALLED.call_once(watch::install_panic_hook);
+}
+
 fn start() -> Sender<Job> {
     static INSTALLED: Once = Once::new();
-    INSTALLED.call_once(|| {
-        signals::install();
-        watch::install_panic_hook();
-    });
+    INSTALLED.call_once(signals::install);
+    install_panic_hook();
     let (sender, jobs) = bounded::<Job>(1);
     let builder = thread::Builder::new().name("contained".into()).stack_size(STACK_BYTES);
     builder.spawn(move || jobs.into_iter().for_each(|job| job())).expect("a thread can be started");

@@ -51,7 +51,7 @@ pub struct Watch {
 pub(crate) fn install_panic_hook() {
     let earlier = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        if with_flags(|flags| _ = flags.panic.set(panic.to_string())).is_none() {
+        if !crate::IS_CATCHING.get() && with_flags(|flags| _ = flags.panic.set(panic.to_string())).is_none() {
             earlier(panic);
         }
     }));
