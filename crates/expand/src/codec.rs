@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::deflate::corrections::Corrections;
-use crate::order::Order;
 use crate::deflate::zlib::{Deflater, Settings};
-use crate::{dwg, guarded, jpeg};
 use crate::numbers::Columns;
+use crate::order::Order;
+use crate::{dwg, guarded, jpeg};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Codec {
@@ -16,8 +16,8 @@ pub enum Codec {
     Scatter(Order),
     DwgMasks,
     DwgPage,
-Jpeg,
-Numbers(Columns),
+    Jpeg,
+    Numbers(Columns),
 }
 
 impl Codec {
@@ -32,8 +32,8 @@ impl Codec {
             Self::Scatter(order) => order.scatter(text),
             Self::DwgMasks => Some(dwg::toggle_masks(text)),
             Self::DwgPage => dwg::pack(text),
-Self::Jpeg => jpeg::pack(text),
-Self::Numbers(columns) => columns.pack(text),
+            Self::Jpeg => jpeg::pack(text),
+            Self::Numbers(columns) => columns.pack(text),
         })
     }
 

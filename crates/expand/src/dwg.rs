@@ -89,9 +89,10 @@ fn decode(mut body: &[u8], text: &mut Vec<u8>) -> Option<Matches> {
             }
         };
         if length > 0 {
-matches.push((Some(text.len()).filter(|at| at + length <= MOST_TEXT)?, Match { length, distance }));
-copy_back(text, distance, length)?;
-}
+            matches
+                .push((Some(text.len()).filter(|at| at + length <= MOST_TEXT)?, Match { length, distance }));
+            copy_back(text, distance, length)?;
+        }
         text.extend_from_slice(body.split_off(..literals).filter(|_| text.len() + literals <= MOST_TEXT)?);
     }
 }

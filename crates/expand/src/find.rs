@@ -9,8 +9,8 @@ pub enum Sign {
     /// After a header of this length.
     Deflate(usize),
     Png,
-Jpeg,
-Ole,
+    Jpeg,
+    Ole,
     Dwg,
     DwgPage,
 }
@@ -66,7 +66,7 @@ fn may_have_sign(block: &[u8; BLOCK + 1]) -> bool {
             | (first == 0x78) & ((second == 0x01) | (second == 0x5e) | (second == 0x9c) | (second == 0xda))
             | (first == 0x89) & (second == b'P')
             | (first == 0xff) & (second == 0xd8)
-| (first == 0xd0) & (second == 0xcf)
+            | (first == 0xd0) & (second == 0xcf)
             | (first == b'A') & (second == b'C')
             | (first == 0x3b) & (second < 0x0f);
     }
@@ -82,12 +82,19 @@ fn sign(data: &[u8]) -> Option<Sign> {
         [0x1f, 0x8b, 8, flags @ 0..32, ..] => gzip_header(data, *flags).map(Sign::Deflate),
         [0x78, 0x01 | 0x5e | 0x9c | 0xda, ..] => Some(Sign::Deflate(2)),
         [0xff, 0xd8, 0xff, 0xc0..=0xfe, ..] => Some(Sign::Jpeg),
-[0x89, ..] if data.starts_with(png::MAGIC) => Some(Sign::Png),
+        [0x89, ..] if data.starts_with(png::MAGIC) => Some(Sign::Png),
         [0xd0, ..] if data.starts_with(ole::MAGIC) => Some(Sign::Ole),
         [b'A', b'C', ..] if dwg::MAGICS.iter().any(|magic| data.starts_with(magic)) => Some(Sign::Dwg),
         [0x3b, ..] if dwg::body(data).is_some() => Some(Sign::DwgPage),
         _ => None,
     }
+}
+
+/// The checksum and sizes in the header that `data` starts with, and the member's length, if they are stated there.
+pub fn zip_member(data: &[u8]) -> Option<(&[u8], usize)> {
+    let length =
+        u32_at(data, 18).filter(|length| data.starts_with(b"PK") && (1..0xffff_ffff).contains(length))?;
+    Some((data.get(14..26)?, length))
 }
 
 pub fn u32_at(data: &[u8], at: usize) -> Option<usize> {

@@ -111,7 +111,7 @@ pub fn rebuild(form: &mut dyn Read, file_bytes: u64, file: &mut dyn Write) -> io
     let (mut top, mut below, mut packer) = (Vec::new(), Vec::<Vec<u8>>::new(), Packer::default());
     let (mut recipe, mut written, mut packed_text) = (Vec::new(), 0, 0);
     let most_text =
-        limits::EXPANSION.saturating_mul(file_bytes).saturating_add(limits::FREE_BYTES).saturating_mul(2);
+        limits::EXPANSION.saturating_mul(file_bytes).saturating_add(limits::FREE_BYTES).saturating_mul(4);
     append(form, 1, &mut recipe)?;
     require(recipe == [FORM], "is of another release")?;
     loop {

@@ -12,11 +12,13 @@ use crate::limits;
 pub struct Streams {
     /// Hash and depth, in the order of a walk.
     found: Vec<(u64, usize)>,
-exists: bool,
+    exists: bool,
 }
 
 impl Streams {
-pub(crate) fn of_some_version() -> Self { Self { found: Vec::new(), exists: true } }
+    pub(crate) fn of_some_version() -> Self {
+        Self { found: Vec::new(), exists: true }
+    }
 
     pub(crate) fn add(&mut self, packed: &[u8], depth: usize) {
         if self.found.len() < limits::STREAMS {
@@ -58,9 +60,11 @@ impl<'a> Shared<'a> {
     }
 
     /// Whether the form will go by itself, so that only its own size counts.
-pub fn has_no_base(&self) -> bool { !self.old.exists }
+    pub fn has_no_base(&self) -> bool {
+        !self.old.exists
+    }
 
-pub fn keeps(&mut self, packed: &[u8]) -> bool {
+    pub fn keeps(&mut self, packed: &[u8]) -> bool {
         !self.is_shared.is_empty()
             && self.is_shared.get_mut(&hash(packed)).map(|shared| *shared = true).is_some()
     }

@@ -19,8 +19,8 @@ mod find;
 mod form;
 mod jpeg;
 mod kept;
-mod numbers;
 pub mod limits;
+mod numbers;
 mod ole;
 mod order;
 mod png;
@@ -90,7 +90,7 @@ pub fn rebuild(mut form: impl Read, file_bytes: u64, mut file: impl Write) -> io
 
 /// Runs a parser, whose panic is only a refusal.
 fn guarded<T>(parse: impl FnOnce() -> Option<T>) -> Option<T> {
-    std::panic::catch_unwind(std::panic::AssertUnwindSafe(parse)).ok().flatten()
+    hawser_contain::catch(parse).flatten()
 }
 
 /// How many bytes the two have in common at their starts.

@@ -5,14 +5,14 @@ use std::ops::Range;
 
 use crate::codec::Codec;
 use crate::deflate::Guesser;
+use crate::deflate::long::Unpacker;
+use crate::deflate::zlib::{Inflater, Stop};
 use crate::find::{self, Sign};
 use crate::form::{Step, Writer};
 use crate::kept::{Flags, Shared, Streams};
-use crate::deflate::long::Unpacker;
-use crate::order::Order;
 use crate::numbers::{self, Table};
+use crate::order::Order;
 use crate::window::Window;
-use crate::deflate::zlib::{Inflater, Stop};
 use crate::{Expanded, HEAD_BYTES, dwg, guarded, jpeg, limits, ole, png};
 
 /// A shorter stream gains less than its recipe costs.
@@ -49,8 +49,8 @@ struct Stream {
 
 enum Found {
     Stream(Stream),
-/// With the place of its scans.
-Jpeg(Range<usize>),
+    /// With the place of its scans.
+    Jpeg(Range<usize>),
     /// After a header of this length.
     Long(usize),
 }
@@ -59,6 +59,8 @@ Jpeg(Range<usize>),
 enum Searched {
     To(usize),
     LongStreamAt(usize),
+    /// With its length.
+    KeptStreamAt(usize, usize),
 }
 
 impl<'a, 'old> Walk<'a, 'old> {
@@ -81,15 +83,11 @@ impl<'a, 'old> Walk<'a, 'old> {
         let mut window = Window::new(file);
         window.fill(HEAD_BYTES)?;
         if let Some(table) = self.table(window.rest()) {
- while !window.rest().is_empty() {
-  window.fill(numbers::PIECE_BYTES)?;
-  let (offset, length) = (window.read - window.rest().len() as u64, window.rest().len().min(numbers::PIECE_BYTES));
-  self.numbers(&table, &window.rest()[..length], offset)?;
-  window.advance(length);
-  window.fill(1)?;
- }
-}
-self.has_bare_streams = find::has_bare_streams(window.rest());
+            window.pieces(u64::MAX, numbers::PIECE_BYTES, |piece, offset| {
+                self.numbers(&table, piece, offset)
+            })?;
+        }
+        self.has_bare_streams = find::has_bare_streams(window.rest());
         if find::is_container(window.rest()) {
             window.fill(limits::WHOLE_BYTES)?;
         }
@@ -106,6 +104,10 @@ self.has_bare_streams = find::has_bare_streams(window.rest());
                 Searched::LongStreamAt(start) => {
                     window.advance(start);
                     self.long_stream(&mut window)?;
+                }
+                Searched::KeptStreamAt(start, length) => {
+                    window.advance(start);
+                    window.pieces(length as u64, numbers::PIECE_BYTES, |piece, _| self.out.text(piece))?;
                 }
             }
             self.is_at_start = false;
@@ -143,14 +145,19 @@ self.has_bare_streams = find::has_bare_streams(window.rest());
                     self.stream(&data[at..][stream.packed], &stream.text, stream.codec, depth)?;
                 }
                 Some(Found::Jpeg(scans)) => {
- self.out.text(&data[written..at])?;
- written = at + scans.end;
- range.start = written;
- self.picture(&data[at..written], scans.start, depth)?;
-}
-Some(Found::Long(header)) if depth == 0 => {
+                    self.out.text(&data[written..at])?;
+                    written = at + scans.end;
+                    range.start = written;
+                    self.picture(&data[at..written], scans.start, depth)?;
+                }
+                Some(Found::Long(header)) if depth == 0 => {
                     self.out.text(&data[written..at + header])?;
-                    return Ok(Searched::LongStreamAt(at + header));
+                    // A member of a zip is known by the checksum and sizes in its header, before it is read.
+                    let kept = find::zip_member(&data[at..])
+                        .filter(|(mark, _)| self.is_kept(mark, depth).unwrap_or(true));
+                    return Ok(kept.map_or(Searched::LongStreamAt(at + header), |(_, length)| {
+                        Searched::KeptStreamAt(at + header, length)
+                    }));
                 }
                 _ => {}
             }
@@ -171,7 +178,7 @@ Some(Found::Long(header)) if depth == 0 => {
                 png::order(data, &mut self.spent).and_then(|(length, order)| gathered(length, order))?
             }
             Sign::Jpeg => return jpeg::scans(data, &mut self.spent).map(Found::Jpeg),
-Sign::Ole if is_whole => gathered(data.len(), ole::order(data)?)?,
+            Sign::Ole if is_whole => gathered(data.len(), ole::order(data)?)?,
             Sign::Dwg if is_whole => (0..data.len(), dwg::toggle_masks(data), Codec::DwgMasks),
             Sign::Ole | Sign::Dwg => return None,
             Sign::DwgPage => {
@@ -201,36 +208,42 @@ Sign::Ole if is_whole => gathered(data.len(), ole::order(data)?)?,
         }
     }
 
+    /// Whether both versions have the stream with this `mark`. Nothing while listing, when that is not yet known.
+    fn is_kept(&mut self, mark: &[u8], depth: usize) -> Option<bool> {
+        match &mut self.goal {
+            Goal::List(streams) => {
+                streams.add(mark, depth);
+                None
+            }
+            Goal::Base(flags) => Some(flags.next() == Some(true)),
+            Goal::Form(shared) => Some(shared.keeps(mark)),
+        }
+    }
+
     fn stream(&mut self, packed: &[u8], text: &[u8], codec: Option<Codec>, depth: usize) -> io::Result<()> {
         // A container's text starts with the same sign as the container.
         let is_container = matches!(codec, Some(Codec::Scatter(_) | Codec::DwgMasks));
-        let codec = match &mut self.goal {
-            Goal::List(streams) => {
-                streams.add(packed, depth);
-                None
+        if self.is_kept(packed, depth) == Some(true) {
+            return self.out.text(packed);
+        }
+        let codec = if let Goal::Form(shared) = &self.goal {
+            let codec = guarded(|| match codec {
+                Some(codec) => codec.checked(text, packed),
+                None => self.guesser.explain(packed, text, shared.has_no_base()),
+            });
+            if codec.is_none() {
+                return self.out.text(packed);
             }
-            Goal::Base(flags) => match flags.next() {
-                Some(true) => return self.out.text(packed),
-                _ => None,
-            },
-            Goal::Form(shared) => {
-                let codec = guarded(|| match codec {
-                    _ if shared.keeps(packed) => None,
-                    Some(codec) => codec.checked(text, packed),
-                    None => self.guesser.explain(packed, text, shared.has_no_base()),
-                });
-                if codec.is_none() {
-                    return self.out.text(packed);
-                }
-                self.out.step(&Step::Open)?;
-                codec
-            }
+            self.out.step(&Step::Open)?;
+            codec
+        } else {
+            None
         };
         let opened = self.opened;
         match self.table(text).filter(|_| depth + 1 < limits::DEPTH) {
- Some(table) => self.numbers(&table, text, 0)?,
- None => _ = self.search(text, usize::from(is_container)..text.len(), depth + 1)?,
-}
+            Some(table) => self.numbers(&table, text, 0)?,
+            None => _ = self.search(text, usize::from(is_container)..text.len(), depth + 1)?,
+        }
         if !is_container {
             self.opened = opened + packed.len() as u64;
         }
@@ -238,63 +251,66 @@ Sign::Ole if is_whole => gathered(data.len(), ole::order(data)?)?,
     }
 
     fn picture(&mut self, picture: &[u8], first_scan: usize, depth: usize) -> io::Result<()> {
- let scans = &picture[first_scan..];
- match &mut self.goal {
-  Goal::List(streams) => streams.add(scans, depth),
-  Goal::Base(flags) => _ = flags.next(),
-  Goal::Form(shared) => if !shared.keeps(scans) { return self.recoded(picture, || Some((Codec::Jpeg, jpeg::recode(picture)?))); }
- }
- self.out.text(picture)
-}
+        if self.is_kept(&picture[first_scan..], depth) == Some(false) && matches!(self.goal, Goal::Form(_)) {
+            return self.recoded(picture, || Some((Codec::Jpeg, jpeg::recode(picture)?)));
+        }
+        self.out.text(picture)
+    }
 
-/// Numbers are recoded only if no delta is to be made, since a delta of the plain bytes is nearly always smaller.
-fn table(&self, head: &[u8]) -> Option<Table> {
- matches!(&self.goal, Goal::Form(shared) if shared.has_no_base()).then(|| Table::recognise(head))?
-}
+    /// Numbers are recoded only if no delta is to be made, since a delta of the plain bytes is nearly always smaller.
+    fn table(&self, head: &[u8]) -> Option<Table> {
+        matches!(&self.goal, Goal::Form(shared) if shared.has_no_base()).then(|| Table::recognise(head))?
+    }
 
-fn numbers(&mut self, table: &Table, data: &[u8], mut offset: u64) -> io::Result<()> {
- for piece in data.chunks(numbers::PIECE_BYTES) {
-  self.recoded(piece, || table.recode(piece, offset).map(|(columns, text)| (Codec::Numbers(columns), text)))?;
-  offset += piece.len() as u64;
- }
- Ok(())
-}
+    fn numbers(&mut self, table: &Table, data: &[u8], mut offset: u64) -> io::Result<()> {
+        for piece in data.chunks(numbers::PIECE_BYTES) {
+            self.recoded(piece, || {
+                table.recode(piece, offset).map(|(columns, text)| (Codec::Numbers(columns), text))
+            })?;
+            offset += piece.len() as u64;
+        }
+        Ok(())
+    }
 
-fn recoded(&mut self, plain: &[u8], recode: impl FnOnce() -> Option<(Codec, Vec<u8>)>) -> io::Result<()> {
- let checked = guarded(|| recode().and_then(|(codec, text)| Some((codec.checked(&text, plain)?, text))));
- let Some((codec, text)) = checked else { return self.out.text(plain) };
- self.opened += plain.len() as u64;
- self.out.step(&Step::Open)?;
- self.out.text(&text)?;
- self.out.step(&Step::Close(codec))
-}
+    fn recoded(&mut self, plain: &[u8], recode: impl FnOnce() -> Option<(Codec, Vec<u8>)>) -> io::Result<()> {
+        let checked =
+            guarded(|| recode().and_then(|(codec, text)| Some((codec.checked(&text, plain)?, text))));
+        let Some((codec, text)) = checked else { return self.out.text(plain) };
+        self.opened += plain.len() as u64;
+        self.out.step(&Step::Open)?;
+        self.out.text(&text)?;
+        self.out.step(&Step::Close(codec))
+    }
 
-/// Goes as far into the stream at the start of `window` as it can, and at least one byte.
+    /// Goes as far into the stream at the start of `window` as it can, and at least one byte.
     fn long_stream(&mut self, window: &mut Window) -> io::Result<()> {
         let (mut unpacker, opened, mut used) = (Unpacker::new(), self.opened, 0);
-let (mut table, mut offset) = (None, 0);
+        let (mut table, mut offset) = (None, 0);
         while self.allowance() > 0 {
             window.fill(limits::AHEAD_BYTES)?;
             self.read = window.read;
-            let unpacked = guarded(|| match self.goal { Goal::Form(_) => unpacker.next_piece(window.rest(), &mut self.guesser), _ => unpacker.next_text(window.rest()) });
-let Some(unpacked) = unpacked else { break };
+            let unpacked = guarded(|| match self.goal {
+                Goal::Form(_) => unpacker.next_piece(window.rest(), &mut self.guesser),
+                _ => unpacker.next_text(window.rest()),
+            });
+            let Some(unpacked) = unpacked else { break };
             if let Some(piece) = unpacked.piece {
                 self.out.step(&Step::Open)?;
                 match table.get_or_insert_with(|| self.table(&unpacked.text)) {
- Some(table) => self.numbers(table, &unpacked.text, offset)?,
- None => self.out.text(&unpacked.text)?,
-}
-self.out.step(&Step::ClosePiece(piece))?;
+                    Some(table) => self.numbers(table, &unpacked.text, offset)?,
+                    None => self.out.text(&unpacked.text)?,
+                }
+                self.out.step(&Step::ClosePiece(piece))?;
             } else {
                 self.out.text(&unpacked.text)?;
             }
             self.spent += unpacked.text.len() as u64;
             offset += unpacked.text.len() as u64;
-used += unpacked.used as u64;
+            used += unpacked.used as u64;
             window.advance(unpacked.used);
         }
         self.opened = opened + used;
-if used == 0 {
+        if used == 0 {
             self.out.text(&window.rest()[..1])?;
             window.advance(1);
         }

@@ -28,6 +28,25 @@ impl<'a> Window<'a> {
         Ok(())
     }
 
+    /// Moves on by `length` or to the end, and hands over each piece of `size` with its place in the file.
+    pub fn pieces(
+        &mut self,
+        mut length: u64,
+        size: usize,
+        mut take: impl FnMut(&[u8], u64) -> io::Result<()>,
+    ) -> io::Result<()> {
+        loop {
+            self.fill(size)?;
+            let size = length.min(size.min(self.rest().len()) as u64) as usize;
+            if size == 0 {
+                return Ok(());
+            }
+            take(&self.rest()[..size], self.read - self.rest().len() as u64)?;
+            self.advance(size);
+            length -= size as u64;
+        }
+    }
+
     pub fn rest(&self) -> &[u8] {
         &self.bytes[self.start..]
     }

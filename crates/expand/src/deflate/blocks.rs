@@ -68,7 +68,12 @@ fn usual_header(tokens: &[Token], text: &[u8]) -> Header {
 }
 
 /// Appends one block's tokens and text, unless that would pass `limit`. Also says whether it was the last.
-pub fn read(bits: &mut Reader, tokens: &mut Vec<Token>, text: &mut Vec<u8>, limit: usize) -> Option<(Block, bool)> {
+pub fn read(
+    bits: &mut Reader,
+    tokens: &mut Vec<Token>,
+    text: &mut Vec<u8>,
+    limit: usize,
+) -> Option<(Block, bool)> {
     let (is_last, first_token, first_byte) = (bits.take(1) == 1, tokens.len(), text.len());
     let header = match bits.take(2) {
         0 => {
@@ -81,7 +86,8 @@ pub fn read(bits: &mut Reader, tokens: &mut Vec<Token>, text: &mut Vec<u8>, limi
         2 => Some(Header::read(bits)?),
         _ => return None,
     };
-    let [literals, distances] = header.as_ref().map_or_else(|| Some(fixed_codes()), Header::codes)?.map(|code| code.table());
+    let [literals, distances] =
+        header.as_ref().map_or_else(|| Some(fixed_codes()), Header::codes)?.map(|code| code.table());
     loop {
         match literals.take(bits).filter(|_| text.len() <= limit && !bits.is_past_end())? {
             END => break,
@@ -113,7 +119,9 @@ pub fn write(kind: &Kind, is_last: bool, tokens: &[Token], text: &[u8], out: &mu
         Kind::Stored => {
             out.put(0, 2);
             let length = u16::try_from(text.len()).ok()?;
-            [&length.to_le_bytes(), &(!length).to_le_bytes(), text].into_iter().for_each(|part| out.put_bytes(part));
+            [&length.to_le_bytes(), &(!length).to_le_bytes(), text]
+                .into_iter()
+                .for_each(|part| out.put_bytes(part));
             return Some(());
         }
         Kind::Fixed => None,
@@ -121,14 +129,17 @@ pub fn write(kind: &Kind, is_last: bool, tokens: &[Token], text: &[u8], out: &mu
         Kind::Unusual(header) => Some(&**header),
     };
     out.put(1 + usize::from(header.is_some()), 2);
-    let [literals, distances] = header.map_or_else(|| Some(fixed_codes()), |header| header.write(out).and(header.codes()))?;
+    let [literals, distances] =
+        header.map_or_else(|| Some(fixed_codes()), |header| header.write(out).and(header.codes()))?;
     let mut at = 0;
     for token in tokens {
         if token.distance == 0 {
             literals.put(text[at].into(), out)?;
         } else {
             let distance = split(usize::from(token.distance) - 1, 1);
-            for (code, (symbol, extra, bits)) in [(&literals, split_length(token.length)), (&distances, distance)] {
+            for (code, (symbol, extra, bits)) in
+                [(&literals, split_length(token.length)), (&distances, distance)]
+            {
                 code.put(symbol, out)?;
                 out.put(bits, extra);
             }

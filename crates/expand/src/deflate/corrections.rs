@@ -31,10 +31,12 @@ impl Parsed {
     pub fn new(packed: &[u8], skipped: u8, history: &[u8], enough: usize, limit: usize) -> Option<Self> {
         let mut bits = Reader::new(packed, 0);
         let frame = Frame { lead: (skipped, bits.take(skipped) as u8), blocks: Vec::new(), is_last: false };
-        let mut parsed = Self { text: history.to_vec(), start: history.len(), end: 0, tokens: Vec::new(), frame };
+        let mut parsed =
+            Self { text: history.to_vec(), start: history.len(), end: 0, tokens: Vec::new(), frame };
         while !parsed.frame.is_last && parsed.text.len() < enough && parsed.frame.blocks.len() < 1 << 16 {
             let (tokens, bytes) = (parsed.tokens.len(), parsed.text.len());
-            let Some((block, is_last)) = blocks::read(&mut bits, &mut parsed.tokens, &mut parsed.text, limit) else {
+            let Some((block, is_last)) = blocks::read(&mut bits, &mut parsed.tokens, &mut parsed.text, limit)
+            else {
                 parsed.tokens.truncate(tokens);
                 parsed.text.truncate(bytes);
                 break;
@@ -52,13 +54,17 @@ impl Parsed {
     /// The tokens, block by block, and whether each block is stored.
     fn blocks(&self) -> impl Iterator<Item = (&[Token], bool)> {
         let mut tokens = &self.tokens[..];
-        self.frame.blocks.iter().filter_map(move |block| Some((tokens.split_off(..block.tokens)?, block.kind == Kind::Stored)))
+        self.frame
+            .blocks
+            .iter()
+            .filter_map(move |block| Some((tokens.split_off(..block.tokens)?, block.kind == Kind::Stored)))
     }
 
     /// How many of the first `sample` tokens these habits get wrong, counting no further than `most`.
     pub fn misses(&self, habits: Habits, sample: usize, most: usize) -> usize {
         let mut matcher = Matcher::new(habits, &self.text, self.start);
-        let tokens = self.blocks().flat_map(|(tokens, is_stored)| tokens.iter().map(move |token| (*token, is_stored)));
+        let tokens =
+            self.blocks().flat_map(|(tokens, is_stored)| tokens.iter().map(move |token| (*token, is_stored)));
         let is_missed = |(token, is_stored): &(Token, bool)| {
             let is_missed = !is_stored && matcher.predict() != *token;
             matcher.advance(*token);
@@ -113,7 +119,8 @@ fn read_fix(matcher: &Matcher, fixes: &mut impl Iterator<Item = usize>) -> Optio
         rank => matcher.choices().nth(rank - 2)?,
     };
     let length = matcher.longest(distance)?.checked_sub(if fix % 2 == 1 { fixes.next()? } else { 0 })?;
-    (length >= 3 && (1..=WINDOW).contains(&distance)).then_some(Token { length: length as u16, distance: distance as u16 })
+    (length >= 3 && (1..=WINDOW).contains(&distance))
+        .then_some(Token { length: length as u16, distance: distance as u16 })
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,7 +137,8 @@ impl Corrections {
     /// The blocks that make `text[start..]`. Unless the stream ends with them, a byte that they only begin is left out.
     pub fn pack(&self, text: &[u8], start: usize) -> Option<Vec<u8>> {
         let mut matcher = Matcher::new(WRITERS.get(usize::from(self.writer))?.0, text, start);
-        let (mut runs, mut fixes) = (self.runs.iter().copied(), self.fixes.iter().map(|fix| usize::from(*fix)));
+        let (mut runs, mut fixes) =
+            (self.runs.iter().copied(), self.fixes.iter().map(|fix| usize::from(*fix)));
         let (mut out, mut tokens, mut run) = (Writer::default(), Vec::new(), runs.next().unwrap_or(0));
         out.put(self.frame.lead.1.into(), self.frame.lead.0 % 8);
         for (index, block) in self.frame.blocks.iter().enumerate() {

@@ -58,12 +58,14 @@ impl Table {
 fn lengths(counts: &[u32], limit: usize) -> Vec<u8> {
     let mut counts = counts.to_vec();
     while counts.iter().filter(|count| **count > 0).count() < 2 {
-        let spare = counts.iter().rposition(|count| *count > 0).map_or(0, |last| if last < 2 { last + 1 } else { 0 });
+        let spare =
+            counts.iter().rposition(|count| *count > 0).map_or(0, |last| if last < 2 { last + 1 } else { 0 });
         counts[spare] = 1;
     }
     counts.truncate(counts.iter().rposition(|count| *count > 0).map_or(0, |last| last + 1));
     // Weight and height, then the node. Leaves come first among the nodes.
-    let mut heap: Vec<_> = (0..counts.len()).filter(|at| counts[*at] > 0).map(|at| ((counts[at], 0u8), at)).collect();
+    let mut heap: Vec<_> =
+        (0..counts.len()).filter(|at| counts[*at] > 0).map(|at| ((counts[at], 0u8), at)).collect();
     let sink = |heap: &mut Vec<((u32, u8), usize)>, mut at: usize| {
         while let Some(left) = heap.get(2 * at + 1) {
             let child = 2 * at + 1 + usize::from(heap.get(2 * at + 2).is_some_and(|right| right.0 <= left.0));
@@ -84,7 +86,8 @@ fn lengths(counts: &[u32], limit: usize) -> Vec<u8> {
         joined.extend([first.1, second.1]);
         sink(&mut heap, 0);
     }
-    let (mut depths, mut at_depth, mut too_deep) = (vec![0; counts.len() + joined.len() / 2], [0usize; 17], 0usize);
+    let (mut depths, mut at_depth, mut too_deep) =
+        (vec![0; counts.len() + joined.len() / 2], [0usize; 17], 0usize);
     for (index, node) in joined.iter().enumerate().rev() {
         let depth = depths[counts.len() + index / 2] + 1;
         too_deep += usize::from(depth > limit);
@@ -100,7 +103,11 @@ fn lengths(counts: &[u32], limit: usize) -> Vec<u8> {
             at_depth[limit] -= 1;
         }
         let longest_first = (1..=limit).rev().flat_map(|depth| std::iter::repeat_n(depth, at_depth[depth]));
-        joined.iter().filter(|node| **node < counts.len()).zip(longest_first).for_each(|(leaf, depth)| depths[*leaf] = depth);
+        joined
+            .iter()
+            .filter(|node| **node < counts.len())
+            .zip(longest_first)
+            .for_each(|(leaf, depth)| depths[*leaf] = depth);
     }
     depths[..counts.len()].iter().map(|depth| *depth as u8).collect()
 }
@@ -137,7 +144,8 @@ impl Header {
         words.iter().for_each(|(symbol, _)| counts[usize::from(*symbol)] += 1);
         let own = lengths(&counts, 7);
         let mut own_lengths = ORDER.map(|symbol| *own.get(symbol).unwrap_or(&0)).to_vec();
-        own_lengths.truncate(own_lengths.iter().rposition(|length| *length > 0).map_or(0, |last| last + 1).max(4));
+        own_lengths
+            .truncate(own_lengths.iter().rposition(|length| *length > 0).map_or(0, |last| last + 1).max(4));
         Self { literals: literals.len(), own_lengths, words }
     }
 
@@ -169,12 +177,15 @@ impl Header {
     /// For literals and lengths, and for distances.
     pub fn codes(&self) -> Option<[Code; 2]> {
         let lengths = self.lengths()?;
-        lengths.split_at_checked(self.literals).map(|(literals, distances)| [literals, distances].map(Code::new))
+        lengths
+            .split_at_checked(self.literals)
+            .map(|(literals, distances)| [literals, distances].map(Code::new))
     }
 
     pub fn read(bits: &mut Reader) -> Option<Self> {
         let (literals, distances, own) = (257 + bits.take(5), 1 + bits.take(5), 4 + bits.take(4));
-        let mut header = Self { literals, own_lengths: (0..own).map(|_| bits.take(3) as u8).collect(), words: Vec::new() };
+        let mut header =
+            Self { literals, own_lengths: (0..own).map(|_| bits.take(3) as u8).collect(), words: Vec::new() };
         let (table, mut lengths) = (header.own_code().table(), Vec::new());
         while lengths.len() < literals + distances {
             let symbol = table.take(bits)? as u8;

@@ -67,6 +67,10 @@ impl Unpacker {
         let text = parsed.text.split_off(parsed.start);
         (self.skipped, self.has_ended) = ((parsed.end % 8) as u8, parsed.is_last());
         let used = if self.has_ended { parsed.end.div_ceil(8) } else { parsed.end / 8 };
-        (used > 0 && self.checker.pack(&piece, &text)? == input[..used]).then_some(Unpacked { text, piece: Some(piece), used })
+        (used > 0 && self.checker.pack(&piece, &text)? == input[..used]).then_some(Unpacked {
+            text,
+            piece: Some(piece),
+            used,
+        })
     }
 }

@@ -87,7 +87,8 @@ impl<'a> Matcher<'a> {
     fn search(&mut self, at: usize, beaten: u16, tries: u16) -> Token {
         self.chain_up_to(at + 1);
         let ahead = &self.text[at..self.text.len().min(at + LONGEST)];
-        let (mut length, mut distance, enough) = (usize::from(beaten), 0, ahead.len().min(self.habits.enough.into()));
+        let (mut length, mut distance, enough) =
+            (usize::from(beaten), 0, ahead.len().min(self.habits.enough.into()));
         if length >= ahead.len() {
             return LITERAL;
         }
@@ -104,7 +105,8 @@ impl<'a> Matcher<'a> {
             }
         }
         let token = Token { length: length as u16, distance: distance as u16 };
-        let is_poor = token.length < self.habits.shortest || length == 3 && token.distance > self.habits.triple_reach;
+        let is_poor =
+            token.length < self.habits.shortest || length == 3 && token.distance > self.habits.triple_reach;
         if distance == 0 || is_poor { LITERAL } else { token }
     }
 
@@ -116,7 +118,8 @@ impl<'a> Matcher<'a> {
             _ => self.search(self.at, 2, tries),
         };
         if token != LITERAL && token.length < lazy {
-            let next = self.search(self.at + 1, token.length, if token.length < good { tries } else { tries / 4 });
+            let next =
+                self.search(self.at + 1, token.length, if token.length < good { tries } else { tries / 4 });
             if next != LITERAL {
                 self.deferred = Some((self.at + 1, next));
                 return LITERAL;

@@ -71,3 +71,47 @@ fn reproduces(settings: Settings, mut packed: &[u8], text: &[u8]) -> bool {
         packed.split_off(..made.len()) == Some(&made)
     }) && packed.is_empty()
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    /// Words of uneven frequency, so that some codes reach their limit of length.
+    fn text() -> Vec<u8> {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let mut word = || (random.random_range(1..1u32 << 24).trailing_zeros(), random.random_range(0..900));
+        (0..30_000)
+            .map(|_| word())
+            .flat_map(|(rare, number)| format!("{}{number} ", char::from(65 + rare as u8)).into_bytes())
+            .collect()
+    }
+
+    #[test]
+    fn each_of_zlibs_settings_is_found_and_also_predicted() {
+        let text = text();
+        for (index, (_, zlib)) in WRITERS.iter().enumerate() {
+            let Some((level, strategy)) = *zlib else { continue };
+            let packed = Codec::Zlib(Settings { level, memory: 8, strategy }).pack(&text).unwrap();
+            let parsed = Parsed::new(&packed, 0, &[], usize::MAX, text.len()).unwrap();
+            let corrections = parsed.corrections(index as u8).unwrap();
+            assert!(postcard::to_stdvec(&corrections).unwrap().len() < 50, "{level}: {corrections:?}");
+            assert!(corrections.pack(&text, 0).unwrap() == packed);
+            let mut guesser = Guesser { writer: index as u8, settings: None };
+            assert!(matches!(guesser.explain(&packed, &text, true), Some(Codec::Zlib(_))));
+        }
+    }
+
+    #[test]
+    fn any_stream_comes_back_whichever_writer_is_assumed() {
+        let text = &text()[..30_000];
+        for (level, memory, strategy) in [(0, 8, 0), (1, 1, 0), (6, 3, 2), (6, 9, 3), (9, 8, 4)] {
+            let packed = Codec::Zlib(Settings { level, memory, strategy }).pack(text).unwrap();
+            let parsed = Parsed::new(&packed, 0, &[], usize::MAX, text.len()).unwrap();
+            for writer in 0..WRITERS.len() as u8 {
+                assert!(parsed.corrections(writer).unwrap().pack(text, 0).unwrap() == packed);
+            }
+        }
+    }
+}

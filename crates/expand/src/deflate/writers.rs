@@ -10,7 +10,18 @@ const fn greedy(tries: u16, enough: u16, remembered: u16) -> Habits {
 }
 
 const fn lazy(tries: u16, enough: u16, lazy: u16, good: u16) -> Habits {
-    Habits { tries, enough, lazy, good, remembered: 258, shortest: 3, triple_reach: 4096, reach: 32_506, by_four: false, hash_bits: 15 }
+    Habits {
+        tries,
+        enough,
+        lazy,
+        good,
+        remembered: 258,
+        shortest: 3,
+        triple_reach: 4096,
+        reach: 32_506,
+        by_four: false,
+        hash_bits: 15,
+    }
 }
 
 /// The cheap ones come first, since they set the score that the others are given up at.
@@ -18,9 +29,7 @@ pub static WRITERS: &[Writer] = &[
     (greedy(4, 8, 4), Some((1, 0))),
     // Windows' PNG, Excel and Word.
     (lazy(5, 258, 0, 0), None),
-    
     (greedy(16, 258, 4), None),
-    
     (lazy(32, 258, 4, 8), None),
     (lazy(128, 128, 16, 8), Some((6, 0))),
     (greedy(8, 16, 5), Some((2, 0))),

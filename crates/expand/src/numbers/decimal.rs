@@ -21,7 +21,9 @@ const ESCAPE: u8 = 0xff;
 pub fn is_table(head: &[u8]) -> bool {
     let body = &head[head.len() / 2..];
     let count = |bytes: &[u8]| body.iter().filter(|byte| bytes.contains(byte)).count();
-    head.len() == crate::HEAD_BYTES && count(b"0123456789") > body.len() / 3 && count(b"0123456789.+-eE,;:/ \t\r\n") > body.len() * 19 / 20
+    head.len() == crate::HEAD_BYTES
+        && count(b"0123456789") > body.len() / 3
+        && count(b"0123456789.+-eE,;:/ \t\r\n") > body.len() * 19 / 20
 }
 
 #[derive(Clone, Copy)]
@@ -42,8 +44,14 @@ fn parse(text: &[u8]) -> Option<(Number, usize)> {
     let most = usize::from(MOST_DECIMALS).min(18 - point);
     let decimals = text[point..].strip_prefix(b".").map_or(0, |fraction| digits(fraction, most));
     let length = point + decimals + usize::from(decimals > 0);
-    let digits = text[..length].iter().filter(|byte| byte.is_ascii_digit()).fold(0, |sum, digit| 10 * sum + i64::from(digit - b'0'));
-    (sign == 0 || digits > 0).then_some((Number { digits: if sign == 0 { digits } else { -digits }, decimals: decimals as u8 }, length))
+    let digits = text[..length]
+        .iter()
+        .filter(|byte| byte.is_ascii_digit())
+        .fold(0, |sum, digit| 10 * sum + i64::from(digit - b'0'));
+    (sign == 0 || digits > 0).then_some((
+        Number { digits: if sign == 0 { digits } else { -digits }, decimals: decimals as u8 },
+        length,
+    ))
 }
 
 pub fn split(mut text: &[u8]) -> Split {

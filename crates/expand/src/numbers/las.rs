@@ -46,7 +46,8 @@ impl Points {
 
     pub fn split(&self, piece: &[u8], offset: u64) -> Option<Split> {
         let length = length(&self.widths);
-        let lead = (self.start + offset.saturating_sub(self.start).next_multiple_of(length as u64) - offset) as usize;
+        let lead = (self.start + offset.saturating_sub(self.start).next_multiple_of(length as u64) - offset)
+            as usize;
         let records = piece.get(lead..)?.chunks_exact(length);
         let rest = [&piece[..lead], records.remainder()].concat();
         let mut columns = vec![Vec::with_capacity(records.len()); self.widths.len()];

@@ -20,7 +20,7 @@ pub enum Table {
 
 /// How a piece is made of its columns and the rest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-enum Layout {
+pub enum Layout {
     Decimal(decimal::Scales),
     Records(las::Records),
 }
