@@ -56,9 +56,12 @@ impl<'a> Matcher<'a> {
     #[inline]
     fn chain_up_to(&mut self, end: usize) {
         let (shift, mask) = (self.habits.hash_bits.div_ceil(3), (1 << self.habits.hash_bits) - 1);
-        let places = self.text.get(self.chained..).unwrap_or_default().array_windows().zip(self.chained..end);
-        for (bytes, place) in places {
-            let word = u32::from_be_bytes(*bytes);
+        for place in self.chained..end {
+            let word = match self.text[place..] {
+                [a, b, c, d, ..] => u32::from_be_bytes([a, b, c, d]),
+                [a, b, c] => u32::from_be_bytes([a, b, c, 0]),
+                _ => break,
+            };
             let hash = if self.habits.by_four {
                 word.swap_bytes().wrapping_mul(0x9e37_79b1) >> 16
             } else {
@@ -72,10 +75,12 @@ impl<'a> Matcher<'a> {
     /// The distances to the places that are chained to `at`, nearest first.
     #[inline]
     fn distances(&self, at: usize) -> impl Iterator<Item = usize> {
-        let (mut place, first) = (at, at.saturating_sub(self.habits.reach.into()).max(1));
+        let (mut place, mut reach) = (at, usize::from(self.habits.reach));
         std::iter::from_fn(move || {
             let next = self.earlier[place % WINDOW] as usize;
-            (first..place).contains(&next).then(|| {
+            ((1..place).contains(&next) && at - next <= reach).then(|| {
+                // Only the nearest place may lie at the very limit.
+                reach = usize::from(self.habits.reach) - 1;
                 place = next;
                 at - next
             })

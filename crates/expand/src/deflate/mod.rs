@@ -99,7 +99,8 @@ mod tests {
             assert!(postcard::to_stdvec(&corrections).unwrap().len() < 50, "{level}: {corrections:?}");
             assert!(corrections.pack(&text, 0).unwrap() == packed);
             let mut guesser = Guesser { writer: index as u8, settings: None };
-            assert!(matches!(guesser.explain(&packed, &text, true), Some(Codec::Zlib(_))));
+            let codec = guesser.explain(&packed, &text, true);
+            assert!(matches!(codec, Some(Codec::Zlib(_))), "{level}: {codec:?}");
         }
     }
 
