@@ -21,7 +21,7 @@ use super::cap::Throttle;
 use super::pulse::{Health, Pulse};
 use super::quic::Path;
 use super::stall::Flow;
-use super::{LANES, Lane, MAX_MESSAGE_BYTES};
+use super::{FAR_AWAY, LANES, Lane, MAX_MESSAGE_BYTES};
 use crate::{LONGEST_ROUND_TRIP, Stream, violation};
 
 /// Holds a more urgent message up for 33 ms at 2 Mbit/s.
@@ -32,6 +32,13 @@ const WINDOW_BYTES: usize = 16 << 20;
 const QUEUED_SIGNALS: usize = 8;
 /// `control` and `wants`.
 const SMALL_LANES: usize = 2;
+
+/// A link with a shorter round trip is taken for a local network's, until it turns out to be slower.
+const NEARBY: Duration = Duration::from_millis(15);
+const NEARBY_RATE: u64 = 100_000_000;
+/// Over TCP nothing is measured, so a link is taken for a satellite's or an office's.
+const FAR_RATE: u64 = 250_000;
+const OFFICE_RATE: u64 = 2_500_000;
 
 type Reader = Box<dyn AsyncRead + Send + Unpin>;
 type Writer = Box<dyn AsyncWrite + Send + Unpin>;
@@ -190,6 +197,18 @@ impl Carrier {
         self.path.as_ref().map_or(self.first_round_trip, Path::round_trip).min(LONGEST_ROUND_TRIP)
     }
 
+    /// See [`super::LaneSender::rate`].
+    fn rate(&self) -> u64 {
+        let rate = match self.path.as_ref().map(|path| path.governor.rate()) {
+            None | Some((_, false)) if self.round_trip() < NEARBY => NEARBY_RATE,
+            Some((rate, _)) => rate,
+            None if self.round_trip() >= FAR_AWAY => FAR_RATE,
+            None => OFFICE_RATE,
+        };
+        let caps = [self.site_cap.lock().rate, self.allowance.lock().rate];
+        caps.into_iter().flatten().map(NonZeroU64::get).fold(rate, u64::min)
+    }
+
     pub(super) fn health(&self) -> Health {
         let round_trip = self.round_trip();
         self.pulse(|pulse| {
@@ -231,7 +250,9 @@ impl Carrier {
         mut inbox: mpsc::UnboundedReceiver<Bytes>,
     ) -> io::Result<()> {
         let send = async {
+            deliver.rate.store(self.rate(), Relaxed);
             while let Ok(mut message) = outbox.recv().await {
+                deliver.rate.store(self.rate(), Relaxed);
                 tracing::trace!(lane, bytes = message.len(), "message");
                 self.may_send[lane].acquire_many(charge(&message)).await.map_err(closed)?.forget();
                 loop {

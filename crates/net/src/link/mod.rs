@@ -23,6 +23,9 @@ mod stall;
 mod thrift;
 
 use std::array;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -80,6 +83,8 @@ pub struct LinkClosed;
 #[derive(Clone)]
 pub struct LaneSender {
     queue: mpsc::Sender<Bytes>,
+    /// Shared by both ends.
+    rate: Arc<AtomicU64>,
     closed: CancellationToken,
 }
 
@@ -105,6 +110,12 @@ impl LaneSender {
         room.and_then(Result::ok).map(Slot).ok_or(LinkClosed)
     }
 
+    /// The bytes a second that the link was thought to carry when this lane last sent. Until a link
+    /// has been kept full for a few round trips, that is a guess.
+    pub fn rate(&self) -> u64 {
+        self.rate.load(Relaxed).max(1)
+    }
+
     /// Waits until the link has closed.
     pub async fn closed(&self) {
         self.closed.cancelled().await;
@@ -128,8 +139,9 @@ impl LaneReceiver {
 impl Lane {
     /// Both ends of a lane that holds `depth` messages each way.
     fn pair(depth: usize, closed: &CancellationToken) -> (Self, Self) {
+        let rate = Arc::new(AtomicU64::new(u64::MAX));
         let end = |tx, rx| Self {
-            tx: LaneSender { queue: tx, closed: closed.clone() },
+            tx: LaneSender { queue: tx, rate: rate.clone(), closed: closed.clone() },
             rx: LaneReceiver { queue: rx, closed: closed.clone(), _open: closed.clone().drop_guard() },
         };
         let ((near_tx, far_rx), (far_tx, near_rx)) = (mpsc::channel(depth), mpsc::channel(depth));

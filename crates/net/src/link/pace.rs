@@ -122,6 +122,11 @@ impl Pace {
         self.rate.unwrap_or(FIRST_RATE / self.round_trip)
     }
 
+    /// Whether the link has ever been full.
+    pub(super) fn has_queued(&self) -> bool {
+        self.last_queued > 0.0
+    }
+
     /// The most bytes to have in flight.
     pub(super) fn window(&self) -> f64 {
         self.rate() * (self.round_trip + self.round_trip.max(LATE_ACKS)) + 8.0 * PACKET
