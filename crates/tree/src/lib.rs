@@ -46,5 +46,6 @@ pub use shown::depth::MAX_DEPTH;
 pub use shown::frozen::Frozen;
 pub use tree::Tree;
 pub use view::{
-    Conflict, ConflictKind, Cursor, DraftInfo, Holding, Item, Listed, Need, Page, Past, View, Want,
+    Conflict, ConflictKind, Cursor, DraftInfo, Holding, Item, Listed, Need, Page, Past, Relative, View, Want,
+    kinship,
 };

@@ -6,6 +6,7 @@ mod findings;
 mod names;
 mod past;
 mod progress;
+mod relatives;
 
 use std::cell::{OnceCell, RefCell};
 
@@ -17,6 +18,7 @@ pub use conflicts::{Conflict, ConflictKind};
 pub(crate) use names::{Directory, Thing};
 pub use past::{Holding, Past};
 pub use progress::{DraftInfo, Need, Want};
+pub use relatives::{Relative, kinship};
 
 use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
 use crate::shown::index::{Tenant, name_key};

@@ -63,6 +63,11 @@ impl Class {
         }
     }
 
+    /// Whether a person is likely to be waiting.
+    pub fn is_pressing(self) -> bool {
+        !Self::BY_SIZE.contains(&self)
+    }
+
     pub fn way(self) -> Way {
         if self == Self::FreshSmall { Way::Express } else { Way::Bulk }
     }

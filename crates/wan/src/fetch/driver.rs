@@ -3,14 +3,15 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use hawser_model::{Content, ObjectId, SiteId};
+use hawser_model::{Content, ObjectId, Place, Seen, SiteId};
 use hawser_site::{Site, View};
-use hawser_tree::{Event, Want};
+use hawser_tree::{Event, Relative, Want};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::class::ByClass;
-use super::job::Wanted;
+use super::job::{Key, Wanted};
 use super::message::{Request, Ticket};
+use super::patch::Rebuild;
 use super::puller::{Arrival, Puller, Recalled, Wants};
 use super::queue::Pending;
 use super::rebuild::Outcome;
@@ -38,6 +39,7 @@ pub enum Input {
     Changed(Option<Vec<Event>>, OwnedSemaphorePermit),
     Urgent(Vec<ObjectId>, oneshot::Sender<u64>, OwnedSemaphorePermit),
     Landed(Vec<Wanted>),
+    Rebuilt(Key, Content),
     Recall(Content, oneshot::Sender<Recalled>, OwnedSemaphorePermit),
     /// Asked once a second.
     Arrived(oneshot::Sender<HashMap<SiteId, u64>>),
@@ -54,17 +56,23 @@ pub struct Driver {
     puller: Puller,
     links: HashMap<SiteId, (LinkId, mpsc::UnboundedSender<Output>)>,
     arrivals: ByClass<mpsc::UnboundedSender<Arrival>>,
+    rebuilds: mpsc::UnboundedSender<(Key, Rebuild)>,
     damaged: u64,
 }
 
 impl Driver {
-    pub fn new(site: Site, arrivals: ByClass<mpsc::UnboundedSender<Arrival>>) -> Self {
+    pub fn new(
+        site: Site,
+        arrivals: ByClass<mpsc::UnboundedSender<Arrival>>,
+        rebuilds: mpsc::UnboundedSender<(Key, Rebuild)>,
+    ) -> Self {
         Self {
             // One thread fetches everything, and can do without the earlier version of a file.
             puller: Puller::new(site.content().without_waiting()),
             site,
             links: HashMap::new(),
             arrivals,
+            rebuilds,
             damaged: 0,
         }
     }
@@ -85,6 +93,9 @@ impl Driver {
         }
         for arrival in actions.arrivals {
             let _ = self.arrivals[arrival.class].send(arrival);
+        }
+        for rebuild in actions.rebuilds {
+            let _ = self.rebuilds.send(rebuild);
         }
         if !actions.to_share.is_empty() {
             self.site.share(actions.to_share);
@@ -129,6 +140,7 @@ impl Driver {
                 puller.handle_urgent(objects);
             }
             Input::Recall(content, reply, _permit) => drop(reply.send(puller.handle_recall(now, content))),
+            Input::Rebuilt(key, content) => puller.handle_rebuilt(key, content),
             Input::Arrived(reply) => drop(reply.send(puller.arrived_by_author())),
             Input::Landed(landed) => landed.into_iter().for_each(|wanted| puller.handle_landed(wanted)),
         }
@@ -146,6 +158,14 @@ impl Wants for View {
 
     fn primary(&self) -> SiteId {
         self.tree().primary()
+    }
+
+    fn place(&self, seen: Seen) -> Option<Place> {
+        self.tree().place_of(seen)
+    }
+
+    fn relatives(&self, seen: Seen) -> Vec<Relative> {
+        self.tree().relatives(seen)
     }
 }
 

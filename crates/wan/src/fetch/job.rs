@@ -10,6 +10,7 @@ use hawser_model::{Content, ObjectId, Seen, SiteId};
 use super::class::Class;
 use super::message::{Approach, FileTag};
 use super::peer::Peer;
+use super::puller::Detour;
 
 /// A lane full of these crosses 2 Mbit/s in two seconds.
 const MAX_EXPRESS_FILE_BYTES: u64 = 32 << 10;
@@ -69,6 +70,7 @@ pub struct Job {
     pub file: FileTag,
     pub class: Class,
     pub assembly: Assembly,
+    pub detour: Detour,
     pub route: Route,
     /// Its place in the line for its source.
     pub turn: u64,
@@ -102,6 +104,7 @@ impl Job {
             file,
             class: Class::Small,
             assembly,
+            detour: Detour::default(),
             route: Route::default(),
             turn: 0,
             started_at: Duration::ZERO,

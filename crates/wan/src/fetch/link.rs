@@ -21,6 +21,7 @@ use super::crew::{Crew, Orders};
 use super::driver::{Input, LinkId, Output};
 use super::message::{MAX_MESSAGE_BYTES, Request};
 use super::parcel::{Opener, Parceller};
+use super::patch::{Counter, Errand};
 use super::queue::{AskQueue, Pending, Search};
 use super::rebuild::{Batch, Unanswered};
 use super::supply::{Supplied, Supplier};
@@ -77,6 +78,7 @@ struct Link<'a> {
     pinged: Notify,
     ponged: Notify,
     has_news: Notify,
+    errands: mpsc::UnboundedSender<Errand>,
 }
 
 pub async fn run(shared: &Shared, id: LinkId, wants: Lane, bulk: Lane) -> Result<(), FetchError> {
@@ -84,6 +86,7 @@ pub async fn run(shared: &Shared, id: LinkId, wants: Lane, bulk: Lane) -> Result
     // Both are bounded by what may be unanswered on a link, in one direction or the other.
     let (outputs, outbox) = mpsc::unbounded_channel();
     let (to_borrow, unmet) = mpsc::unbounded_channel();
+    let (errands, for_desk) = mpsc::unbounded_channel();
     let link = Link {
         shared,
         id,
@@ -99,6 +102,7 @@ pub async fn run(shared: &Shared, id: LinkId, wants: Lane, bulk: Lane) -> Result
         pinged,
         ponged,
         has_news,
+        errands,
     };
     let (batches, to_rebuild) = mpsc::channel(1);
     let sender = RequestSender { lane: wants.tx, stream: Packer::new()?.into() };
@@ -111,6 +115,7 @@ pub async fn run(shared: &Shared, id: LinkId, wants: Lane, bulk: Lane) -> Result
         link.answer_express(&sender),
         Crew::new(&shared.pool, |maker| link.hire(Way::Bulk, maker)).run(&link, &bulk.tx),
         link.borrow(unmet),
+        link.serve_wishes(for_desk, &sender),
         link.send_news(&sender),
         link.take_news(),
         link.measure(&sender),
@@ -200,7 +205,10 @@ impl Link<'_> {
                     self.queue.lock().push(self.shared.now(), class, asks)?;
                     self.stir();
                 }
-                Request::Hurry(file) => self.queue.lock().hurry(file),
+                Request::Hurry(file) => {
+                    self.queue.lock().hurry(file);
+                    let _ = self.errands.send(Errand::Hurry(file));
+                }
                 Request::Cancel(file) => self.queue.lock().cancel(file),
                 Request::Coming => {
                     if let Ok(permit) = Arc::clone(&room).try_acquire_owned() {
@@ -271,6 +279,17 @@ impl Link<'_> {
         Err(LinkClosed.into())
     }
 
+    async fn serve_wishes(&self, errands: mpsc::UnboundedReceiver<Errand>, sender: &RequestSender) -> Ended {
+        let mut counter = Counter::new(&self.shared.workshop, errands);
+        loop {
+            let (ready, is_time_to_reassure) = counter.next(self.bulk, &self.queue).await;
+            ready.into_iter().for_each(|pending| self.put_back(pending));
+            if is_time_to_reassure {
+                sender.send(&Request::Coming).await?;
+            }
+        }
+    }
+
     async fn send_news(&self, sender: &RequestSender) -> Ended {
         let mut landed = self.shared.landed.subscribe();
         loop {
@@ -327,6 +346,7 @@ impl Orders for Link<'_> {
         for pending in supplied.unmet.drain(..) {
             match pending.search {
                 Search::NotBegun => self.shared.tell(Input::Unmet(self.id, pending)),
+                Search::Wished => self.errands.send(Errand::Wish(pending.into())).map_err(|_| LinkClosed)?,
                 _ => self.to_borrow.send(pending).map_err(|_| LinkClosed)?,
             }
         }

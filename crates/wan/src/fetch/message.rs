@@ -10,6 +10,7 @@ use hawser_model::{Added, Content, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::class::Class;
+use super::patch::{Offer, Wish};
 
 /// The most asks of one class that a site leaves unanswered on a link.
 pub const MAX_ASKS: usize = 8192;
@@ -72,6 +73,9 @@ pub struct Ask {
     pub part_of: Option<FileTag>,
     pub hint: Option<Hint>,
     pub approach: Approach,
+    /// Only for the top of a file.
+    #[serde(with = "Added::<4401>")]
+    pub wish: Option<Box<Wish>>,
 }
 
 impl Ask {
@@ -99,6 +103,8 @@ pub enum Answer {
     Lack,
     /// These sites asked for the file earlier; try the last of them first.
     Refer(Vec<SiteId>),
+    /// In answer to a wish: fetch this instead.
+    Patch(Box<Offer>),
 }
 
 /// A message on the bulk lane. Its answers are taken apart, and each part continues a compressed stream

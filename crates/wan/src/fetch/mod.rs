@@ -20,6 +20,7 @@ mod link;
 mod message;
 pub(crate) mod missing;
 mod parcel;
+mod patch;
 mod peer;
 mod puller;
 mod queue;
@@ -80,6 +81,7 @@ struct Shared {
     ledger: Arc<Mutex<Ledger>>,
     /// Ticks whenever content has landed here.
     landed: watch::Sender<()>,
+    workshop: Arc<patch::Workshop>,
     began: Instant,
 }
 
@@ -88,6 +90,7 @@ impl Fetcher {
         let (inputs, inbox) = mpsc::unbounded_channel();
         let ledger = Ledger::new(site.view().log().is_primary());
         Self(Arc::new(Shared {
+            workshop: patch::Workshop::new(site.content().without_waiting()),
             site,
             inputs,
             inbox: inbox.into(),
@@ -109,7 +112,14 @@ impl Fetcher {
             landers.spawn(land::run(Arc::clone(&self.0), receiver));
             sender
         });
-        tokio::join!(self.watch(changes), self.pull(Driver::new(self.0.site.clone(), arrivals)));
+        let (rebuilds, to_rebuild) = mpsc::unbounded_channel();
+        let driver = Driver::new(self.0.site.clone(), arrivals, rebuilds);
+        tokio::join!(self.watch(changes), self.pull(driver), patch::rebuild_all(&self.0, to_rebuild));
+    }
+
+    /// Makes the patches that the primary will want, whenever `is_cut_off`. Never returns.
+    pub async fn prepare(&self, is_cut_off: impl Fn() -> bool) {
+        patch::prepare_while_cut_off(&self.0.site, &self.0.workshop, is_cut_off).await;
     }
 
     /// Fetches from and supplies `peer`, until the link ends.

@@ -9,6 +9,7 @@ use hawser_content::{Blob, Hint};
 use super::FetchError;
 use super::class::{ByClass, Class, Order, Way};
 use super::message::{Ask, FileTag, MAX_ASKS, Ticket};
+use super::patch::Offer;
 
 /// An ask that has not been answered yet.
 #[derive(Debug)]
@@ -21,7 +22,7 @@ pub struct Pending {
 }
 
 impl Pending {
-    fn is_found(&self) -> bool {
+    pub fn is_found(&self) -> bool {
         matches!(self.search, Search::Found(_))
     }
 }
@@ -34,6 +35,9 @@ pub enum Search {
     Waited,
     Found(Blob),
     Failed,
+    /// It is in the store, but the asker would rather have a patch.
+    Wished,
+    Offered(Box<Offer>),
 }
 
 #[derive(Default)]
@@ -162,7 +166,8 @@ mod tests {
     }
 
     fn push(queue: &mut AskQueue, class: Class, file: u8, count: usize) -> Result<(), FetchError> {
-        let ask = Ask { id: BlobId([file; 32]), part_of: None, hint: None, approach: Approach::First };
+        let ask =
+            Ask { id: BlobId([file; 32]), part_of: None, hint: None, approach: Approach::First, wish: None };
         queue.push(Duration::ZERO, class, vec![ask; count])
     }
 

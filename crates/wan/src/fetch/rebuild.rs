@@ -9,6 +9,7 @@ use hawser_content::{Checked, Error, Store};
 use hawser_model::SiteId;
 
 use super::message::{Answer, Approach, Ask, MAX_REFERRALS, Ticket};
+use super::patch::Offer;
 
 /// A batch is closed once its blobs come to this much, or it has so many.
 const BATCH_BYTES: usize = 1 << 20;
@@ -23,6 +24,7 @@ pub enum Outcome {
     NoBase,
     /// It was not the blob that was asked for.
     Bad(Error),
+    Patch(Box<Offer>),
 }
 
 impl Outcome {
@@ -38,6 +40,7 @@ impl Outcome {
             Answer::Refer(sites) if ask.approach == Approach::First && sites.len() <= MAX_REFERRALS => {
                 Self::Refer(sites)
             }
+            Answer::Patch(offer) => Self::Patch(offer),
             Answer::Refer(_) | Answer::Lack => Self::Lack,
         }
     }

@@ -46,7 +46,12 @@ impl Supplier {
             let blob = match &pending.search {
                 Search::Found(blob) => Some(blob.clone()),
                 Search::Failed => None,
-                Search::NotBegun | Search::Waited => match self.store.get(pending.ask.id) {
+                Search::Offered(offer) => {
+                    let bytes = self.parceller.add(pending.ticket, Answer::Patch(offer.clone()));
+                    queue.lock().answered(pending.class, bytes);
+                    continue;
+                }
+                Search::NotBegun | Search::Waited | Search::Wished => match self.store.get(pending.ask.id) {
                     Ok(blob) => Some(blob),
                     Err(_) => {
                         supplied.unmet.push(pending);
@@ -56,6 +61,10 @@ impl Supplier {
             };
             let referrals =
                 blob.as_ref().map_or(Vec::new(), |_| ledger.lock().refer(now, self.peer, &pending));
+            if pending.ask.wish.is_some() && blob.is_some() && referrals.is_empty() && !pending.is_found() {
+                supplied.unmet.push(Pending { search: Search::Wished, ..pending });
+                continue;
+            }
             supplied.lacked |= blob.is_none();
             let Pending { ticket, class, ask, .. } = pending;
             let bytes = match blob {

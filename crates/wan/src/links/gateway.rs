@@ -92,6 +92,7 @@ impl Gateway {
                 self.watch_fleet(),
                 self.watch_primary(),
                 self.watch_for_retirement(),
+                self.fetcher.prepare(|| self.is_cut_off()),
                 self.watch_uplink()
             )
         };
@@ -100,6 +101,10 @@ impl Gateway {
             () = self.trader.outdated() => {}
             () = self.another_authority() => {}
         }
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.links.connected().is_empty() && !self.site.view().log().is_primary()
     }
 
     /// An heir that is named anew may be given the key without any other change.

@@ -27,6 +27,7 @@ mod office;
 mod offline;
 mod one_site;
 mod open_files;
+mod patches;
 mod people;
 mod poison;
 mod privacy;

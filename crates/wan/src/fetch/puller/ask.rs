@@ -86,7 +86,12 @@ impl Puller {
                 tracing::warn!(peer = %from, %error, "a peer sent bad content");
                 self.pass_over(key, from);
             }
-            Outcome::Lack => self.pass_over(key, from),
+            Outcome::Patch(offer) => self.take_offer(key, from, offer),
+            Outcome::Lack => {
+                if !self.break_off_patch(key, from) {
+                    self.pass_over(key, from);
+                }
+            }
             Outcome::Refer(sites) => {
                 job.assembly.retry();
                 if job.source() == Some(from) {
@@ -208,7 +213,13 @@ impl Puller {
                     }
                     let part_of = Some(job.file).filter(|&file| file != id.into());
                     let (ask, bytes) = (
-                        Ask { id, part_of, hint: job.assembly.hint(id), approach },
+                        Ask {
+                            id,
+                            part_of,
+                            hint: job.assembly.hint(id),
+                            approach,
+                            wish: job.wish_for(id).map(Box::new),
+                        },
                         job.assembly.cost_bytes(id),
                     );
                     *disk_bytes = disk_bytes.saturating_sub(bytes);

@@ -9,6 +9,7 @@
 mod admit;
 mod ask;
 mod cramp;
+mod patch;
 mod recall;
 mod relay;
 
@@ -16,12 +17,15 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use hawser_content::{BlobId, Error, Pin, Store};
-use hawser_model::{ObjectId, Seen, SiteId};
+use hawser_model::{ObjectId, Place, Seen, SiteId};
+use hawser_tree::Relative;
 
+pub use self::patch::Detour;
 pub use self::recall::Recalled;
 use super::class::{ByClass, Class};
 use super::job::{Job, Key, Wanted};
 use super::message::{FileTag, Request};
+use super::patch::Rebuild;
 use super::peer::Peer;
 use super::queue::{Pending, Search};
 
@@ -34,6 +38,15 @@ pub trait Wants {
     fn after(&self, after: Option<ObjectId>, visit: &mut dyn FnMut(Wanted) -> bool);
     fn of(&self, object: ObjectId) -> Vec<Wanted>;
     fn primary(&self) -> SiteId;
+
+    fn place(&self, _: Seen) -> Option<Place> {
+        None
+    }
+
+    /// What a new file may have been made from, closest first.
+    fn relatives(&self, _: Seen) -> Vec<Relative> {
+        Vec::new()
+    }
 
     /// That version, unless it has landed or been superseded.
     fn still(&self, seen: Seen) -> Option<Wanted> {
@@ -57,6 +70,8 @@ pub struct Actions {
     pub returned: Vec<(SiteId, Pending)>,
     /// Blobs of large files that have been stored, for the other nodes of this site.
     pub to_share: Vec<BlobId>,
+    /// Call [`Puller::handle_rebuilt`] after each.
+    pub rebuilds: Vec<(Key, Rebuild)>,
     /// There is more to do without waiting for anything.
     pub poll_again: bool,
 }
@@ -78,6 +93,7 @@ pub struct Puller {
     intake: admit::Intake,
     cramp: cramp::Cramp,
     parked: relay::Parked,
+    patching: patch::Patching,
     /// Recalls that no peer could supply, and when that was found.
     unrecalled: HashMap<Key, Duration>,
     paused_until: Duration,
@@ -100,6 +116,7 @@ impl Puller {
             intake: admit::Intake::default(),
             cramp: cramp::Cramp::default(),
             parked: relay::Parked::default(),
+            patching: patch::Patching::default(),
             unrecalled: HashMap::new(),
             paused_until: Duration::ZERO,
             turns: 0,
@@ -157,6 +174,7 @@ impl Puller {
     pub fn poll(&mut self, now: Duration, wants: &dyn Wants) -> Actions {
         self.pass_over_the_silent(now);
         self.admit(now, wants);
+        self.tend_detours(wants);
         for key in std::mem::take(&mut self.sourceless) {
             self.find_source(now, key, wants.primary());
         }
@@ -179,6 +197,9 @@ impl Puller {
 
     /// Finishes the job, or puts it in line for its source.
     fn go_on(&mut self, key: Key) {
+        if self.rebuild(key) {
+            return;
+        }
         let Some(job) = self.jobs.get(&key) else { return };
         if !job.assembly.is_complete() {
             if let Some(peer) = job.source().and_then(|source| self.peers.get_mut(&source)) {

@@ -41,6 +41,9 @@ impl Puller {
         if let Some(list) = job.and_then(|job| job.assembly.waiting(id)) {
             return self.hand_back(from, pending, Search::Found(list.clone()));
         }
+        if let Some(offer) = job.and_then(|job| job.offer_for(&pending.ask)) {
+            return self.hand_back(from, pending, Search::Offered(offer.clone().into()));
+        }
         // Waiting follows a referral, or leads straight to the author, so it does not go in circles.
         let is_coming = job.is_some_and(|job| {
             let from_author = job.wanted.is_some_and(|wanted| job.source() == Some(wanted.author));
@@ -69,6 +72,11 @@ impl Puller {
                 if is_stored { Search::Waited } else { Search::Found(blob.clone()) },
             );
         }
+    }
+
+    /// Those who wait for the top of `file` come again, and find that its job is now fetching a patch.
+    pub(super) fn pass_on_offer(&mut self, file: FileTag) {
+        self.release_parked(file, Search::NotBegun);
     }
 
     pub(super) fn release_parked(&mut self, file: FileTag, search: Search) {

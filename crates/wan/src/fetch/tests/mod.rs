@@ -4,4 +4,4 @@ mod pulling;
 mod relaying;
 mod spending;
 mod weather;
-mod world;
+pub mod world;

@@ -1,0 +1,98 @@
+//! Guessing which other file a new one was made from. A wrong guess costs only bytes on a link.
+//!
+//! For `Hull rev C.dwg` that is `Hull rev B.dwg`, whether it is still beside it or has just been deleted.
+
+use hawser_model::{Content, Name, Place, Seen};
+
+use super::{Cursor, View};
+
+/// How many names are looked at, from each of a few places in a directory.
+const NEIGHBOURS: usize = 24;
+
+/// How many of the best are read.
+const MAX_RELATIVES: usize = 4;
+
+/// Bytes that a version may resemble.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Relative {
+    /// The bytes.
+    pub content: Content,
+    /// More is closer. See [`kinship`].
+    pub kinship: usize,
+    /// The primary holds them.
+    pub is_stored: bool,
+}
+
+/// How many bytes two names share at their starts and ends, or `None` if they are not of one kind of file.
+pub fn kinship(a: &Name, b: &Name) -> Option<usize> {
+    let split = |name: &Name| {
+        let mut stem = name.as_bytes().to_ascii_lowercase();
+        let extension = stem.split_off(stem.iter().rposition(|&byte| byte == b'.')?);
+        // AutoCAD's backup of a drawing.
+        Some((stem, if extension == b".bak" { b".dwg".to_vec() } else { extension }))
+    };
+    let ((a, kind), (b, other_kind)) = (split(a)?, split(b)?);
+    let start = a.iter().zip(&b).take_while(|(a, b)| a == b).count();
+    let end = a[start..].iter().rev().zip(b[start..].iter().rev()).take_while(|(a, b)| a == b).count();
+    // Of those that start alike, the one whose next letter is nearest: the last revision.
+    let nearness = a.get(start).zip(b.get(start)).map_or(u8::MAX, |(a, b)| u8::MAX - a.abs_diff(*b));
+    (kind == other_kind).then_some((start + end) * 256 + usize::from(nearness))
+}
+
+impl View<'_> {
+    /// Where the branch that has `seen` wants to be.
+    pub fn place_of(&self, seen: Seen) -> Option<Place> {
+        Some(self.branch_of(seen)?.place)
+    }
+
+    /// What `seen` probably resembles, closest first: its own past, then files of its kind in its directory.
+    pub fn relatives(&self, seen: Seen) -> Vec<Relative> {
+        let Some(place) = self.place_of(seen) else { return Vec::new() };
+        let relative =
+            |seen, content, kinship| Relative { content, kinship, is_stored: self.is_stored(seen) };
+        // The oldest, since a file that began as a copy has the bytes of its original there.
+        let first = self.earlier_versions(seen).into_iter().rfind(|(_, content)| content.size > 0);
+        let first = first.map(|(old, content)| relative(old, content, usize::MAX));
+        let deleted = self.remains(place.parent, None).take(NEIGHBOURS).filter_map(|it| {
+            Some(relative(
+                it.seen,
+                self.record(it.seen.object).last_bytes()?,
+                kinship(&place.name, it.name())?,
+            ))
+        });
+        let mut relatives = Vec::from_iter(first.into_iter().chain(deleted));
+
+        let (key, dir) = (self.key(&place.name), self.directory_of(place.parent));
+        let stem = key.iter().rposition(|&byte| byte == b'.').unwrap_or(key.len());
+        let starts = [stem.saturating_sub(2), stem / 2, 0].map(|length| Cursor(key[..length].to_vec()));
+        let pages =
+            starts.iter().filter_map(|start| self.list(dir.as_ref()?.ino, Some(start), NEIGHBOURS).ok());
+        let named = pages
+            .flat_map(|page| page.names)
+            .filter_map(|it| Some((kinship(&place.name, &it.name)?, it.ino)));
+        let mut named = Vec::from_iter(named);
+        named.sort_unstable_by(|a, b| b.cmp(a));
+        named.dedup();
+        let shown = named.into_iter().filter_map(|(kinship, ino)| {
+            let item = self.stat(ino).ok().filter(|item| item.seen.object != seen.object)?;
+            Some(relative(item.seen, item.body.bytes_apart()?, kinship))
+        });
+        relatives.extend(shown.take(MAX_RELATIVES));
+        relatives.sort_by_key(|it| std::cmp::Reverse(it.kinship));
+        relatives
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_revision_is_closest_and_another_kind_is_no_kin() {
+        let to = |other: &str| kinship(&Name::new("Hull rev C.dwg").unwrap(), &Name::new(other).unwrap());
+        let falling =
+            ["hull rev c.BAK", "Hull rev B.DWG", "Hull rev A.dwg", "Hull.dwg", "Mast.dwg", "Hull rev C.pdf"];
+        assert!(falling.map(to).is_sorted_by(|a, b| a > b));
+        assert_eq!([to("Hull rev C.pdf"), to("dwg")], [None, None]);
+    }
+}

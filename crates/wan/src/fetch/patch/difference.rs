@@ -1,0 +1,213 @@
+//! One stream of any length as its difference from another, in bounded memory.
+//!
+//! The new stream is cut into segments. Each is a zstd frame that refers to a window of the old stream,
+//! and says how far that window has moved on. So 100 MB become four segments, whatever was inserted.
+
+use std::io::{self, Read, Write};
+
+use zstd::stream::{Decoder, Encoder};
+use zstd::zstd_safe::CParameter;
+
+/// How much of each stream is in memory. Both ends must use the same.
+#[derive(Clone, Copy)]
+pub struct Spans {
+    segment: usize,
+    window: usize,
+}
+
+pub const SPANS: Spans = Spans { segment: 32 << 20, window: 64 << 20 };
+const WINDOW_LOG: u32 = 27;
+
+/// The end of a segment is sought in the window by so many pieces of this length.
+const PROBES: usize = 8;
+const PROBE_BYTES: usize = 256;
+
+struct Window<R> {
+    old: R,
+    bytes: Vec<u8>,
+}
+
+impl<R: Read> Window<R> {
+    fn advance(&mut self, skip: usize, spans: Spans) -> io::Result<()> {
+        self.bytes.drain(..skip.min(self.bytes.len()));
+        let room = spans.window - self.bytes.len();
+        self.old.by_ref().take(room as u64).read_to_end(&mut self.bytes).map(drop)
+    }
+
+    /// How far to move on, so that what follows `segment` lies in the middle. Nothing, if all of it is new.
+    fn skip_after(&self, segment: &[u8], spans: Spans) -> usize {
+        let end_by = |probe: usize| {
+            let start = segment.len().checked_sub(PROBE_BYTES + probe * segment.len() / PROBES)?;
+            let mut places = memchr::memmem::find_iter(&self.bytes, &segment[start..][..PROBE_BYTES]);
+            let (place, None) = (places.next()?, places.next()) else { return Some(None) };
+            Some(Some(place + segment.len() - start))
+        };
+        let ends = Vec::from_iter((0..PROBES).filter_map(end_by));
+        // Pieces that occur many times say only that the streams still run side by side.
+        let end = ends.iter().flatten().next().copied();
+        let margin = (spans.window - spans.segment) / 2;
+        match end {
+            Some(end) => end.saturating_sub(margin),
+            None if ends.is_empty() => segment.len() / 4,
+            None => segment.len(),
+        }
+    }
+}
+
+/// Takes the new stream, and writes the difference.
+pub struct Differ<R, W> {
+    window: Window<R>,
+    segment: Vec<u8>,
+    skip: usize,
+    level: i32,
+    spans: Spans,
+    out: W,
+}
+
+impl<R: Read, W: Write> Differ<R, W> {
+    pub fn new(old: R, level: i32, spans: Spans, out: W) -> Self {
+        Self { window: Window { old, bytes: Vec::new() }, segment: Vec::new(), skip: 0, level, spans, out }
+    }
+
+    pub fn finish(mut self) -> io::Result<W> {
+        self.close_segment()?;
+        Ok(self.out)
+    }
+
+    fn close_segment(&mut self) -> io::Result<()> {
+        self.window.advance(self.skip, self.spans)?;
+        let frame = compress(&self.window.bytes, &self.segment, self.level)?;
+        self.out.write_all(&(self.skip as u32).to_le_bytes())?;
+        write_field(&mut self.out, &frame)
+    }
+}
+
+impl<R: Read, W: Write> Write for Differ<R, W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if self.segment.len() == self.spans.segment {
+            self.close_segment()?;
+            self.skip = self.window.skip_after(&self.segment, self.spans);
+            self.segment.clear();
+        }
+        let count = bytes.len().min(self.spans.segment - self.segment.len());
+        self.segment.extend_from_slice(&bytes[..count]);
+        Ok(count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn compress(old: &[u8], new: &[u8], level: i32) -> io::Result<Vec<u8>> {
+    let mut encoder = Encoder::with_ref_prefix(Vec::new(), level, old)?;
+    let reach = (old.len() + new.len()).next_power_of_two().ilog2();
+    encoder.set_parameter(CParameter::WindowLog(reach.clamp(10, WINDOW_LOG)))?;
+    encoder.long_distance_matching(true)?;
+    encoder.set_pledged_src_size(Some(new.len() as u64))?;
+    encoder.write_all(new)?;
+    encoder.finish()
+}
+
+/// Takes a difference, and gives the new stream.
+pub struct Patcher<R, D> {
+    window: Window<R>,
+    difference: D,
+    segment: io::Cursor<Vec<u8>>,
+    spans: Spans,
+}
+
+impl<R: Read, D: io::BufRead> Patcher<R, D> {
+    pub fn new(old: R, spans: Spans, difference: D) -> Self {
+        Self { window: Window { old, bytes: Vec::new() }, difference, segment: Default::default(), spans }
+    }
+
+    fn open_segment(&mut self) -> io::Result<()> {
+        let most = self.spans.segment;
+        self.window.advance(read_number(&mut self.difference)?, self.spans)?;
+        let frame = read_field(&mut self.difference, zstd::zstd_safe::compress_bound(most))?;
+        let mut decoder = Decoder::with_ref_prefix(frame.as_slice(), &self.window.bytes)?.single_frame();
+        decoder.window_log_max(WINDOW_LOG)?;
+        let mut segment = std::mem::take(&mut self.segment).into_inner();
+        segment.clear();
+        if decoder.take(most as u64 + 1).read_to_end(&mut segment)? > most {
+            return Err(io::Error::other("a segment of a patch is too long"));
+        }
+        self.segment = io::Cursor::new(segment);
+        Ok(())
+    }
+}
+
+impl<R: Read, D: io::BufRead> Read for Patcher<R, D> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let is_spent = self.segment.position() == self.segment.get_ref().len() as u64;
+        if is_spent && !self.difference.fill_buf()?.is_empty() {
+            self.open_segment()?;
+        }
+        self.segment.read(buffer)
+    }
+}
+
+pub fn write_field(out: &mut impl Write, bytes: &[u8]) -> io::Result<()> {
+    out.write_all(&(bytes.len() as u32).to_le_bytes())?;
+    out.write_all(bytes)
+}
+
+pub fn read_field(from: &mut impl Read, most_bytes: usize) -> io::Result<Vec<u8>> {
+    let length = read_number(from)?;
+    if length > most_bytes {
+        return Err(io::Error::other("a part of a patch is too long"));
+    }
+    let mut bytes = vec![0; length];
+    from.read_exact(&mut bytes).map(|()| bytes)
+}
+
+fn read_number(from: &mut impl Read) -> io::Result<usize> {
+    let mut bytes = [0; 4];
+    from.read_exact(&mut bytes).map(|()| u32::from_le_bytes(bytes) as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::fetch::tests::world::noise;
+
+    const SMALL: Spans = Spans { segment: 32 << 10, window: 64 << 10 };
+
+    fn differ(old: &[u8], new: &[u8]) -> Vec<u8> {
+        let mut differ = Differ::new(old, 3, SMALL, Vec::new());
+        differ.write_all(new).unwrap();
+        differ.finish().unwrap()
+    }
+
+    fn patch(old: &[u8], difference: &[u8]) -> io::Result<Vec<u8>> {
+        let mut new = Vec::new();
+        Patcher::new(old, SMALL, difference).read_to_end(&mut new).map(|_| new)
+    }
+
+    #[test]
+    fn the_window_follows_insertions_and_removals_that_add_up_to_far_more_than_it() {
+        let old = noise(1, 2 << 20);
+        let longer = old.chunks(100_000).flat_map(|part| [part, &noise(part[0].into(), 9000)].concat());
+        let shorter = old.chunks(100_000).flat_map(|part| part[9000..].to_vec());
+        for (new, most_bytes) in [(Vec::from_iter(longer), 210_000), (Vec::from_iter(shorter), 15_000)] {
+            let difference = differ(&old, &new);
+            assert!(patch(&old, &difference).unwrap() == new);
+            assert!(difference.len() < most_bytes, "{}", difference.len());
+        }
+    }
+
+    #[test]
+    fn a_damaged_difference_neither_panics_nor_swells() {
+        let (old, mut random) = (noise(1, 100_000), rand::rngs::StdRng::seed_from_u64(1));
+        let sound = differ(&old, &[&old[500..], &[7; 20_000]].concat());
+        for _ in 0..3000 {
+            let mut difference = sound[..random.random_range(sound.len() / 2..=sound.len())].to_vec();
+            let at = random.random_range(0..difference.len());
+            difference[at] = random.random();
+            assert!(patch(&old, &difference).map_or(0, |new| new.len()) <= 4 * SMALL.segment);
+        }
+    }
+}
