@@ -107,7 +107,7 @@ impl Case {
 }
 
 /// Puts new numbers in three places, a line's worth each.
-fn change_three_lines(bytes: &[u8], rng: &mut impl Rng) -> Vec<u8> {
+pub fn change_three_lines(bytes: &[u8], rng: &mut impl Rng) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
     for _ in 0..3 {
         let [x, y, z]: [f32; 3] = rng.random();
@@ -118,7 +118,7 @@ fn change_three_lines(bytes: &[u8], rng: &mut impl Rng) -> Vec<u8> {
 }
 
 /// One archive whose members are compressed apart, as in `.docx`, `.3mf`, `.ifczip` or FreeCAD's files.
-fn zip(members: &Files) -> Result<Files> {
+pub fn zip(members: &Files) -> Result<Files> {
     let dir = tempfile::tempdir()?;
     files::write_all(dir.path(), members)?;
     let name = Path::new("model.zip");

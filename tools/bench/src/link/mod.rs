@@ -3,6 +3,7 @@
 
 mod cap;
 mod churn;
+mod drawings;
 mod edits;
 mod freshness;
 mod idle;
@@ -25,6 +26,8 @@ pub enum Benchmark {
     LargeFile(large_file::Arguments),
     /// What edits of small files cost, and of real ones: source trees, models, compressed formats.
     Edits(edits::Arguments),
+    /// A backlog of SolidWorks, DWG, Revit and Office saves, from the histories of git repositories.
+    Drawings(drawings::Arguments),
     /// Temporary files, and a file that is saved faster than the link can carry it.
     Churn,
     /// How soon a small save is readable at other sites, also behind a backlog.
@@ -46,6 +49,7 @@ impl Benchmark {
         match self {
             Self::LargeFile(arguments) => large_file::run(run, arguments),
             Self::Edits(arguments) => edits::run(run, arguments),
+            Self::Drawings(arguments) => drawings::run(run, arguments),
             Self::Churn => churn::run(run),
             Self::Freshness(arguments) => freshness::run(run, arguments),
             Self::Urgency => urgency::run(run),
