@@ -28,8 +28,8 @@ pub use batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, Run, Salvage
 pub use chain::{Chain, Claim, Point, Signature, Term};
 pub use command::{Command, EFFORT, Executed, FleetError, Refusal, Reply, execute, execute_for, is_started};
 pub use exchange::{
-    Arrears, Exchange, ExchangeError, Impasse, Keys, Lacking, Leftovers, MAX_MESSAGE_BYTES, Message, Stance,
-    Status, Undeliverable,
+    Arrears, Exchange, ExchangeError, Horizon, Impasse, Keys, Lacking, Leftovers, MAX_MESSAGE_BYTES, Message,
+    Stance, Status, Undeliverable,
 };
 pub use log::Log;
 pub use office::{is_founding_of, sign_founding, take_over};

@@ -4,7 +4,7 @@ use hawser_model::{Csn, Tenure};
 use hawser_tree::Digest;
 use serde::{Deserialize, Serialize};
 
-use super::Stance;
+use super::{Horizon, Stance};
 use crate::{Batch, Chain, Claim, Term, Vector, transfer};
 
 /// No honest message is longer, encoded. Most are under 16 KiB, but one entry can pass 1 MiB.
@@ -41,6 +41,8 @@ pub enum Message {
     Tenure(Claim),
     /// I have dropped a link to you for this reason, or that is over.
     Refused(Option<String>),
+    /// The entries up to here are a backlog, and not fresh.
+    Backlog(Horizon),
 }
 
 /// What a site has.

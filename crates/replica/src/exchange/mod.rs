@@ -10,6 +10,7 @@
 
 mod audit;
 mod feed;
+mod horizon;
 mod impasse;
 mod lacking;
 mod leftovers;
@@ -24,6 +25,7 @@ use hawser_model::{Csn, SiteId, Tenure};
 use hawser_tree::Regime;
 
 pub(crate) use feed::next_commits;
+pub use horizon::Horizon;
 pub use impasse::Impasse;
 pub use lacking::Lacking;
 pub use leftovers::{Leftovers, Undeliverable};
@@ -33,6 +35,7 @@ pub use rift::Stance;
 use crate::{Batch, Claim, Command, Log, Vector};
 use feed::Feed;
 pub use feed::Keys;
+use horizon::Notice;
 use rift::Rift;
 
 /// A site that returns gets its links back one by one. Pulling from the first to come up would
@@ -80,6 +83,7 @@ pub struct Exchange {
     waiting: Option<(Csn, Duration)>,
     /// When each peer was last known to have more than this site, as a primary that has yet to commit.
     ahead: BTreeMap<SiteId, Duration>,
+    horizon: Horizon,
 }
 
 /// How a peer's log stands to this site's.
@@ -142,6 +146,7 @@ struct Peer {
     audited: Option<Duration>,
     /// Its status was ahead of this site's log, so the two have yet to be compared.
     was_ahead: bool,
+    notice: Notice,
 }
 
 #[derive(Clone, Copy)]
@@ -174,6 +179,7 @@ impl Exchange {
             primary_lags: false,
             waiting: None,
             ahead: BTreeMap::new(),
+            horizon: Horizon::default(),
         }
     }
 
@@ -308,6 +314,14 @@ impl Exchange {
                 peer.is_behind_on_us |= log.has_all_of(&batch);
                 return Ok(Some(batch));
             }
+            Message::Backlog(horizon) => {
+                // What is here already has come in good time.
+                self.horizon.merge(&horizon.beyond(&Horizon::of(log)));
+                peer.notice.known.merge(&horizon);
+                if peer.notice.known.origins() > MAX_ORIGINS {
+                    return Err(ExchangeError::Protocol);
+                }
+            }
             Message::CaughtUp(number) if number == peer.last_pulled => {
                 peer.pulling =
                     peer.pulling.filter(|pull| pull.follow).map(|pull| Pull { caught_up: true, ..pull });
@@ -374,7 +388,18 @@ impl Exchange {
                 (Some(Pull { number: peer.last_pulled, follow, caught_up: false }), news);
             return Some(Message::Pull { number: peer.last_pulled, follow });
         }
+        if peer.serving.is_some()
+            && !quiet
+            && let Some(horizon) = peer.notice.poll(&peer.feed.held, &self.horizon)
+        {
+            return Some(Message::Backlog(horizon));
+        }
         peer.serve(log, keys, quiet)
+    }
+
+    /// The entries that have come, or will, as a backlog. It has grown by the time that their batch is returned.
+    pub fn horizon(&self) -> &Horizon {
+        &self.horizon
     }
 
     /// Sites then pass their entries on to each other, as if it were away.
@@ -550,6 +575,9 @@ impl Peer {
             reaches_primary,
             committing,
         };
+        if number == 1 {
+            self.notice.handle_link_up(log);
+        }
         self.audited = digest.map(|_| now).or(self.audited);
         self.told = Some((Status { held, ..status.clone() }, now));
         Some(status)

@@ -103,8 +103,16 @@ impl View<'_> {
                     .extend(self.earlier_versions(newest).into_iter().take_while(|it| !self.is_stored(it.0)));
             }
             let (base, author) = (record.last_bytes(), head.by.site);
-            let want =
-                |(seen, content)| Want { seen, content, base, author, stored: false, place: place.clone() };
+            let want = |(seen, content)| Want {
+                seen,
+                content,
+                base,
+                author,
+                user: head.by.uid,
+                lamport: Lamport(0),
+                stored: false,
+                place: place.clone(),
+            };
             wants.extend(versions.into_iter().map(want));
         }
         wants

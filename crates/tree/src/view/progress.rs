@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Content, Name, NodeId, ObjectId, Place, Seen, SiteId};
+use hawser_model::{Content, Lamport, Name, NodeId, ObjectId, Place, Seen, SiteId};
 use hawser_rules::Position;
 
 use super::View;
@@ -24,6 +24,10 @@ pub struct Want {
     pub base: Option<Content>,
     /// The site that saved it, and so had the bytes.
     pub author: SiteId,
+    /// The user who did.
+    pub user: u32,
+    /// The timestamp of that entry. Zero for a missing version or its stand-in, which is no news.
+    pub lamport: Lamport,
     /// The primary has them too.
     pub stored: bool,
     /// Where the file wants to be.
@@ -87,6 +91,8 @@ impl View<'_> {
                 content: branch.head.body.bytes_apart()?,
                 base,
                 author: branch.head.by.site,
+                user: branch.head.by.uid,
+                lamport: branch.head.lamport,
                 stored: branch.head.stored,
                 place: branch.place.clone(),
             })
@@ -97,7 +103,8 @@ impl View<'_> {
             let found = self.find(object, seen)?;
             let (content, place) =
                 (found.version.body.bytes_apart()?, object.branches[found.branch].place.clone());
-            Some(Want { seen, content, base, author: self.primary(), stored: true, place })
+            let (user, lamport) = (found.version.by.uid, found.version.lamport);
+            Some(Want { seen, content, base, author: self.primary(), user, lamport, stored: true, place })
         });
         stored.chain(wants).collect()
     }

@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 pub enum Class {
     /// Somebody has asked for it.
     Urgent,
-    /// Just saved. It travels [`Way::Express`].
+    /// Saved after link-up, and up to 32 KiB. It travels [`Way::Express`].
     FreshSmall,
-    /// Just saved, and passing a backlog of its size.
+    /// Saved after link-up, and up to 16 MiB.
     FreshMedium,
     /// Up to 256 KiB.
     Small,
@@ -25,7 +25,6 @@ pub enum Class {
 pub enum Order {
     /// Finishes files one by one.
     OldestFirst,
-    NewestFirst,
     /// A blob of each file in turn, so that a small edit does not wait for a whole new file.
     InTurn,
 }
@@ -42,6 +41,7 @@ pub enum Way {
 impl Class {
     pub const ALL: [Self; 6] =
         [Self::Urgent, Self::FreshSmall, Self::FreshMedium, Self::Small, Self::Medium, Self::Large];
+    pub const FRESH: [Self; 2] = [Self::FreshSmall, Self::FreshMedium];
     pub const BY_SIZE: [Self; 3] = [Self::Small, Self::Medium, Self::Large];
 
     pub fn of(size_bytes: u64) -> Self {
@@ -54,13 +54,8 @@ impl Class {
         }
     }
 
-    /// The class in which a fresh save of this size passes others, and how many of those are a backlog.
-    pub fn fast_lane(self) -> Option<(Self, usize)> {
-        match self {
-            Self::Small => Some((Self::FreshSmall, 64)),
-            Self::Medium => Some((Self::FreshMedium, 2)),
-            _ => None,
-        }
+    pub fn is_fresh(self) -> bool {
+        Self::FRESH.contains(&self)
     }
 
     /// Whether a person is likely to be waiting.
@@ -73,12 +68,12 @@ impl Class {
     }
 
     /// How many files are being fetched or landed at once. Each takes a few round trips, so with
-    /// fewer a long link would idle; with more in a fast lane, that would be a backlog of its own.
+    /// fewer a long link would idle. Fresh saves are also limited by [bytes](super::fresh).
     pub fn max_jobs(self) -> usize {
         match self {
             Self::Urgent => 1024,
-            Self::FreshSmall => 16,
-            Self::FreshMedium => 4,
+            Self::FreshSmall => 4096,
+            Self::FreshMedium => 256,
             Self::Small => 8192,
             Self::Medium => 512,
             Self::Large => 32,
@@ -97,8 +92,7 @@ impl Class {
 
     pub fn order(self) -> Order {
         match self {
-            Self::Urgent | Self::Small | Self::Medium => Order::OldestFirst,
-            Self::FreshSmall => Order::NewestFirst,
+            Self::Urgent | Self::FreshSmall | Self::Small | Self::Medium => Order::OldestFirst,
             Self::FreshMedium | Self::Large => Order::InTurn,
         }
     }

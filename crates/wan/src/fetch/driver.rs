@@ -4,9 +4,10 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use hawser_model::{Content, ObjectId, Place, Seen, SiteId};
+use hawser_replica::Horizon;
 use hawser_site::{Site, View};
 use hawser_tree::{Event, Relative, Want};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
 use super::class::ByClass;
 use super::job::{Key, Wanted};
@@ -58,6 +59,7 @@ pub struct Driver {
     arrivals: ByClass<mpsc::UnboundedSender<Arrival>>,
     rebuilds: mpsc::UnboundedSender<(Key, Rebuild)>,
     damaged: u64,
+    horizon: watch::Receiver<Horizon>,
 }
 
 impl Driver {
@@ -65,6 +67,7 @@ impl Driver {
         site: Site,
         arrivals: ByClass<mpsc::UnboundedSender<Arrival>>,
         rebuilds: mpsc::UnboundedSender<(Key, Rebuild)>,
+        horizon: watch::Receiver<Horizon>,
     ) -> Self {
         Self {
             // One thread fetches everything, and can do without the earlier version of a file.
@@ -74,6 +77,7 @@ impl Driver {
             arrivals,
             rebuilds,
             damaged: 0,
+            horizon,
         }
     }
 
@@ -84,7 +88,12 @@ impl Driver {
         if std::mem::replace(&mut self.damaged, damaged) < damaged {
             self.puller.handle_damage();
         }
-        let actions = self.puller.poll(now, &self.site.view());
+        // The horizon moves before its entries come, so it is read after them.
+        let view = self.site.view();
+        if self.horizon.has_changed().is_ok_and(|has| has) {
+            self.puller.handle_horizon(&self.horizon.borrow_and_update());
+        }
+        let actions = self.puller.poll(now, &view);
         let requests = actions.requests.into_iter().map(|(peer, request)| (peer, Output::Request(request)));
         let returned = actions.returned.into_iter().map(|(peer, pending)| (peer, Output::Returned(pending)));
         // A send fails only if its link or this gateway is ending, which undoes the action anyway.
@@ -131,7 +140,7 @@ impl Driver {
             Input::News => puller.handle_news(),
             Input::Changed(Some(events), _permit) => events.into_iter().for_each(|event| match event {
                 Event::Wants(object) => puller.handle_changed(object),
-                Event::Ashore(object) => puller.handle_ashore(object),
+                Event::Ashore(_) => puller.handle_news(),
                 _ => {}
             }),
             Input::Changed(None, _permit) => puller.handle_unknown_changes(),
@@ -169,10 +178,10 @@ impl Wants for View {
     }
 }
 
-fn wanted(view: &View, Want { seen, content, base, author, stored, place }: Want) -> Wanted {
+fn wanted(view: &View, Want { seen, content, base, author, user, lamport, stored, place }: Want) -> Wanted {
     const WORTH_A_LOOK_BYTES: u64 = 1 << 20;
     // A save whose rename came late arrives as another file, which has been moved to the name.
     let at_its_name = || (content.size >= WORTH_A_LOOK_BYTES).then(|| view.tree().last_bytes_at(&place))?;
     let base = base.or_else(at_its_name);
-    Wanted { seen, content, base, author, stored }
+    Wanted { seen, content, base, author, user, lamport, folder: place.parent, stored }
 }

@@ -1,55 +1,193 @@
-//! Telling a fresh save from a backlog, without trusting another site's clock.
+//! Fresh saves: those made after link-up, which pass the backlog.
 //!
-//! A backlog is announced in a flood. So a save is fresh if it is among the last that its author has
-//! announced, and that author has paused. One site's flood does not count against another's saves.
+//! A save is fresh if it lies beyond the [`Horizon`], however long it has waited and whoever starts its job. Each person
+//! has a line, and may have only so much on its way, so nobody's saves wait for another's. A line that overflows is a
+//! flood: its oldest saves become backlog, where they keep their order and compress together.
+//!
+//! Ola copies 50,000 files while Kari saves one. Kari's begins at once. Ola's last 512 wait in his line, behind
+//! whatever he saves next, and the rest go as a backlog does.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::SiteId;
+use hawser_model::{Lamport, ObjectId, Origin, SiteId};
+use hawser_replica::Horizon;
 
+use super::class::Class;
 use super::job::Wanted;
 
-/// How many of an author's saves wait for a fast lane, and for how long, before they join the backlog.
-const MAX_WAITING: usize = 64;
-const FRESH_FOR: Duration = Duration::from_secs(3);
+/// A flood is over once its line has not overflowed for this long.
+const EBB: Duration = Duration::from_secs(1);
 
-/// A flood is over once no save has been pushed out for this long.
-const EBB: Duration = Duration::from_millis(200);
+/// Sizes of file that wait apart, so that a note does not wait for its own author's drawings.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Tier {
+    /// Up to 32 KiB, which cross 2 Mbit/s in a moment.
+    Express,
+    Small,
+    Medium,
+}
 
-/// The saves that wait for one fast lane.
+impl Tier {
+    fn of(wanted: &Wanted) -> Option<Self> {
+        match wanted.class() {
+            Class::Small if wanted.content.size <= 32 << 10 => Some(Self::Express),
+            Class::Small => Some(Self::Small),
+            Class::Medium => Some(Self::Medium),
+            _ => None,
+        }
+    }
+
+    fn class(self) -> Class {
+        if self == Self::Express { Class::FreshSmall } else { Class::FreshMedium }
+    }
+}
+
+/// What one person may have on its way in one tier: a second of 2 Mbit/s. One site may have twice as much.
+const WINDOW_BYTES: u64 = 256 << 10;
+
+/// What may wait in one line. More could not cross a slow link in time anyway.
+const LINE_BYTES: u64 = 8 * WINDOW_BYTES;
+
+/// What a save counts for. A larger file may be a small edit, and takes turns with others at the sender.
+fn cost_bytes(wanted: &Wanted) -> u64 {
+    wanted.content.size.clamp(4 << 10, WINDOW_BYTES / 4)
+}
+
+/// The order of one origin's saves.
+type Age = (Lamport, u64);
+
+fn age(wanted: &Wanted) -> Age {
+    (wanted.lamport, wanted.seen.version.serial)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Person {
+    tier: Tier,
+    site: SiteId,
+    user: u32,
+}
+
+impl Person {
+    fn of(wanted: &Wanted) -> Option<Self> {
+        Some(Self { tier: Tier::of(wanted)?, site: wanted.author, user: wanted.user })
+    }
+}
+
 #[derive(Default)]
-pub struct Fresh(BTreeMap<SiteId, Author>);
-
-#[derive(Default)]
-struct Author {
-    /// Newest last.
-    waiting: VecDeque<(Duration, Wanted)>,
+struct Line {
+    waiting: BTreeMap<(Age, ObjectId), Wanted>,
+    waiting_bytes: u64,
+    load_bytes: u64,
     floods_until: Duration,
 }
 
+/// The fresh saves that wait or are on their way.
+#[derive(Default)]
+pub struct Fresh {
+    horizon: Horizon,
+    /// The last save of each flood that has become backlog.
+    floods: BTreeMap<(Person, Origin), Age>,
+    /// Only those with something waiting or on its way.
+    lines: BTreeMap<Person, Line>,
+    site_load_bytes: BTreeMap<(Tier, SiteId), u64>,
+}
+
 impl Fresh {
-    /// Returns a save that this one has pushed out.
-    pub fn push(&mut self, now: Duration, wanted: Wanted) -> Option<Wanted> {
-        let author = self.0.entry(wanted.author).or_default();
-        author.waiting.push_back((now, wanted));
-        if author.waiting.len() <= MAX_WAITING {
-            return None;
+    pub fn handle_horizon(&mut self, horizon: &Horizon) {
+        self.horizon.merge(horizon);
+    }
+
+    /// The class in which `wanted` passes the backlog, if it does.
+    pub fn class_of(&self, wanted: &Wanted) -> Option<Class> {
+        let (person, origin) = (Person::of(wanted)?, wanted.seen.version.origin);
+        let is_waiting = |line: &Line| line.waiting.contains_key(&(age(wanted), wanted.seen.object));
+        let is_new = !self.horizon.covers(origin, wanted.lamport)
+            && self.floods.get(&(person, origin)).is_none_or(|last| age(wanted) > *last);
+        (is_new || self.lines.get(&person).is_some_and(is_waiting)).then_some(person.tier.class())
+    }
+
+    /// Returns what is backlog: `wanted` itself unless it is fresh, or else the saves that it has pushed out.
+    pub fn push(&mut self, now: Duration, wanted: Wanted) -> Vec<Wanted> {
+        let Some(person) = self.class_of(&wanted).and(Person::of(&wanted)) else { return vec![wanted] };
+        let line = self.lines.entry(person).or_default();
+        if line.waiting.insert((age(&wanted), wanted.seen.object), wanted).is_none() {
+            line.waiting_bytes += cost_bytes(&wanted);
         }
-        author.floods_until = now + EBB;
-        author.waiting.pop_front().map(|(_, wanted)| wanted)
+        if line.waiting_bytes > LINE_BYTES {
+            line.floods_until = now + EBB;
+        }
+        self.shorten(person, LINE_BYTES)
     }
 
-    /// The newest save of the author that has the fewest waiting.
-    pub fn pop_freshest(&mut self, now: Duration) -> Option<Wanted> {
-        let calm =
-            self.0.values_mut().filter(|author| now >= author.floods_until && !author.waiting.is_empty());
-        calm.min_by_key(|author| author.waiting.len())?.waiting.pop_back().map(|(_, wanted)| wanted)
+    /// The newest save of the person who has the least on its way in `class`, if any may have more.
+    pub fn pop(&mut self, now: Duration, class: Class) -> Option<Wanted> {
+        let is_open = |(person, line): &(&Person, &Line)| {
+            person.tier.class() == class
+                && !line.waiting.is_empty()
+                && now >= line.floods_until
+                && line.load_bytes < WINDOW_BYTES
+                && self
+                    .site_load_bytes
+                    .get(&(person.tier, person.site))
+                    .is_none_or(|load| *load < 2 * WINDOW_BYTES)
+        };
+        let (&person, _) = self.lines.iter().filter(is_open).min_by_key(|(_, line)| line.load_bytes)?;
+        self.update(person, |line| {
+            let (_, wanted) = line.waiting.pop_last()?;
+            line.waiting_bytes -= cost_bytes(&wanted);
+            Some(wanted)
+        })
     }
 
-    /// A save that has waited too long, or with `any`, one that has waited at all.
-    pub fn pop_stale(&mut self, now: Duration, any: bool) -> Option<Wanted> {
-        let is_stale = |(since, _): &mut (Duration, Wanted)| any || now >= *since + FRESH_FOR;
-        self.0.values_mut().find_map(|author| author.waiting.pop_front_if(is_stale)).map(|(_, wanted)| wanted)
+    /// For when there is no backlog of the size `class` to pass: the saves that wait only for their own authors'.
+    /// They become one, since that is faster.
+    pub fn take_bursts(&mut self, now: Duration, class: Class) -> Vec<Wanted> {
+        let is_burst = |(_, line): &(&Person, &Line)| {
+            (line.load_bytes >= WINDOW_BYTES || now < line.floods_until)
+                && line.waiting.first_key_value().is_some_and(|(_, wanted)| wanted.class() == class)
+        };
+        let people = Vec::from_iter(self.lines.iter().filter(is_burst).map(|(person, _)| *person));
+        people.into_iter().flat_map(|person| self.shorten(person, 0)).collect()
+    }
+
+    /// A job of a fresh class has begun, whether or not it came from here.
+    pub fn handle_started(&mut self, wanted: &Wanted) {
+        let Some(person) = Person::of(wanted) else { return };
+        self.update(person, |line| line.load_bytes += cost_bytes(wanted));
+        *self.site_load_bytes.entry((person.tier, person.site)).or_default() += cost_bytes(wanted);
+    }
+
+    pub fn handle_ended(&mut self, wanted: &Wanted) {
+        let Some(person) = Person::of(wanted) else { return };
+        self.update(person, |line| line.load_bytes -= cost_bytes(wanted));
+        *self.site_load_bytes.entry((person.tier, person.site)).or_default() -= cost_bytes(wanted);
+    }
+
+    /// Makes a backlog of the oldest in a line, until it is no longer than `bytes`.
+    fn shorten(&mut self, person: Person, bytes: u64) -> Vec<Wanted> {
+        let mut oldest = Vec::new();
+        self.update(person, |line| {
+            while line.waiting_bytes > bytes
+                && let Some((_, wanted)) = line.waiting.pop_first()
+            {
+                line.waiting_bytes -= cost_bytes(&wanted);
+                oldest.push(wanted);
+            }
+        });
+        for wanted in &oldest {
+            let last = self.floods.entry((person, wanted.seen.version.origin)).or_default();
+            *last = age(wanted).max(*last);
+        }
+        oldest
+    }
+
+    fn update<T>(&mut self, person: Person, change: impl FnOnce(&mut Line) -> T) -> T {
+        let line = self.lines.entry(person).or_default();
+        let result = change(line);
+        if line.waiting.is_empty() && line.load_bytes == 0 {
+            self.lines.remove(&person);
+        }
+        result
     }
 }

@@ -5,15 +5,12 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use hawser_content::{Assembly, BlobId};
-use hawser_model::{Content, ObjectId, Seen, SiteId};
+use hawser_model::{Content, Lamport, ObjectId, Seen, SiteId};
 
 use super::class::Class;
 use super::message::{Approach, FileTag};
 use super::peer::Peer;
 use super::puller::Detour;
-
-/// A lane full of these crosses 2 Mbit/s in two seconds.
-const MAX_EXPRESS_FILE_BYTES: u64 = 32 << 10;
 
 /// A version whose bytes this site lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +20,11 @@ pub struct Wanted {
     /// What the site shows meanwhile.
     pub base: Option<Content>,
     pub author: SiteId,
+    pub user: u32,
+    /// See [`hawser_tree::Want::lamport`].
+    pub lamport: Lamport,
+    /// The directory that it is in.
+    pub folder: ObjectId,
     /// Whether the primary is known to hold it.
     pub stored: bool,
 }
@@ -34,15 +36,6 @@ impl Wanted {
 
     pub fn class(&self) -> Class {
         Class::of(self.content.size)
-    }
-
-    /// The class whose fast lane it may take. The end of a backlog takes that lane too, and must not
-    /// hold the express one for long, so only the smallest files go there.
-    pub fn fresh_class(&self) -> Class {
-        match self.class() {
-            Class::Small if self.content.size > MAX_EXPRESS_FILE_BYTES => Class::Medium,
-            class => class,
-        }
     }
 }
 

@@ -37,6 +37,7 @@ use std::time::{Duration, Instant};
 
 use hawser_model::{Content, ObjectId, SiteId, codec};
 use hawser_net::{Lane, LinkClosed};
+use hawser_replica::Horizon;
 use hawser_site::{Change, Changes, Site, blocking};
 use hawser_tree::Event;
 use parking_lot::Mutex;
@@ -104,7 +105,8 @@ impl Fetcher {
     }
 
     /// Fetches and lands whatever the site wants, over the links given to [`Self::link`]. Never returns.
-    pub async fn run(&self) {
+    pub async fn run(&self, mut horizon: watch::Receiver<Horizon>) {
+        horizon.mark_changed();
         let changes = self.0.site.changes();
         let mut landers = tokio::task::JoinSet::new();
         let arrivals = ByClass::from_fn(|_| {
@@ -113,7 +115,7 @@ impl Fetcher {
             sender
         });
         let (rebuilds, to_rebuild) = mpsc::unbounded_channel();
-        let driver = Driver::new(self.0.site.clone(), arrivals, rebuilds);
+        let driver = Driver::new(self.0.site.clone(), arrivals, rebuilds, horizon);
         tokio::join!(self.watch(changes), self.pull(driver), patch::rebuild_all(&self.0, to_rebuild));
     }
 

@@ -48,13 +48,13 @@ pub struct AskQueue {
     unanswered: usize,
     /// How many of those in the queue have their blob with them.
     found: usize,
-    arrivals: i64,
+    arrivals: u64,
 }
 
 #[derive(Default)]
 struct Line {
     /// By round, and then by arrival.
-    waiting: BTreeMap<(u64, i64), Pending>,
+    waiting: BTreeMap<(u64, u64), Pending>,
     /// For files that take turns: the round of each one's last ask.
     rounds: HashMap<FileTag, u64>,
     /// Bytes sent, over the class's weight. An idle class does not save up a claim.
@@ -87,7 +87,6 @@ impl AskQueue {
         self.found += usize::from(pending.is_found());
         let place = match class.order() {
             Order::OldestFirst => (0, self.arrivals),
-            Order::NewestFirst => (0, -self.arrivals),
             Order::InTurn => {
                 let current = line.waiting.first_key_value().map_or(0, |(&(round, _), _)| round);
                 let round = line.rounds.entry(pending.ask.file()).and_modify(|round| *round += 1);

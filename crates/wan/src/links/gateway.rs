@@ -78,8 +78,9 @@ impl Gateway {
     pub(crate) async fn run(&self) {
         let (trader, fetcher) = (self.trader.clone(), self.fetcher.clone());
         let mut tasks = JoinSet::new();
+        let horizon = trader.horizon.subscribe();
         tasks.spawn(async move { trader.run().await });
-        tasks.spawn(async move { fetcher.run().await });
+        tasks.spawn(async move { fetcher.run(horizon).await });
         let account = progress::watch(
             (&self.site, &self.trader, &self.fetcher, &self.marks),
             &self.links,

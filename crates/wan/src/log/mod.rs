@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use hawser_model::{SiteId, codec};
 use hawser_net::{FAR_AWAY, Lane, LaneReceiver, LaneSender};
-use hawser_replica::{Command, EFFORT, Exchange, Impasse, Log, Message, Refusal};
+use hawser_replica::{Command, EFFORT, Exchange, Horizon, Impasse, Log, Message, Refusal};
 use hawser_site::{Site, Sort};
 use hawser_tree::CallError;
 use parking_lot::Mutex;
@@ -40,6 +40,8 @@ pub(crate) struct Trader {
     started: Instant,
     /// Fires when the exchange may have something new to send.
     stirred: watch::Sender<()>,
+    /// The entries that are not fresh: the exchange's horizon, and all that were here at the start.
+    pub(crate) horizon: watch::Sender<Horizon>,
     /// Written during a transfer, which other sites' entries would overtake. They are taken in under a read lock.
     pub(crate) transferring: tokio::sync::RwLock<()>,
     /// Held while a state is read, for a transfer or an audit.
@@ -52,6 +54,7 @@ impl Trader {
     pub(crate) fn new(site: Site, exchange: Exchange) -> Self {
         let (transferring, reading, differing) = Default::default();
         Self {
+            horizon: watch::Sender::new(Horizon::of(&site.view().log())),
             site,
             exchange: exchange.into(),
             started: Instant::now(),
@@ -243,6 +246,9 @@ impl Trader {
             let batches: Vec<_> = self.with(|exchange, _, log| {
                 let messages = ahead.drain(..together.max(1));
                 let handled = messages.map(|(_, message)| match inbox.take(message)? {
+                    Some(message @ Message::Backlog(_)) => exchange
+                        .handle_message(log, peer, message)
+                        .inspect(|_| self.horizon.send_modify(|horizon| horizon.merge(exchange.horizon()))),
                     Some(message) => exchange.handle_message(log, peer, message),
                     None => Ok(None),
                 });

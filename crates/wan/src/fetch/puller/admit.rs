@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hawser_content::{Assembly, Blob, BlobId, Purpose};
 use hawser_model::ObjectId;
+use hawser_replica::Horizon;
 
 use super::{Puller, Wants};
 use crate::fetch::backlog::Backlog;
@@ -24,8 +25,8 @@ const MAX_SUSPENDED: usize = 64;
 const SHORT_STEP: usize = 32;
 const SHORT_STEP_EVERY: Duration = Duration::from_secs(1);
 
-/// How many fresh saves that nobody could supply are remembered, to pass the backlog once the primary can.
-const MAX_UNSUPPLIED: usize = 256;
+/// How many fresh saves that nobody could supply are asked for again without waiting for a walk to find them.
+const MAX_UNSUPPLIED: usize = 1024;
 
 /// A delete is a draft for two seconds, so this spares the link a file that lives for one.
 const SETTLE_FOR: Duration = Duration::from_millis(3500);
@@ -39,9 +40,10 @@ const MAX_URGENT: usize = 4096;
 pub(super) struct Intake {
     /// Objects whose wants may have changed since the last poll.
     changed: Vec<ObjectId>,
-    /// Waiting for the fast lane of each class.
-    fresh: ByClass<Fresh>,
-    unsupplied: VecDeque<ObjectId>,
+    fresh: Fresh,
+    /// Fresh saves that nobody could supply, and when to ask for them again.
+    unsupplied: Vec<ObjectId>,
+    retries: Sweep,
     /// The versions that nobody could supply since the last poll, and whether each may have a successor to begin at once.
     given_up: Vec<(Wanted, bool)>,
     pub backlogs: ByClass<Backlog>,
@@ -57,17 +59,30 @@ pub(super) struct Intake {
     damaged: Vec<BlobId>,
 }
 
-impl Puller {
-    pub fn handle_changed(&mut self, object: ObjectId) {
-        self.intake.changed.push(object);
+impl Intake {
+    pub fn handle_started(&mut self, class: Class, wanted: &Wanted) {
+        match class.is_fresh() {
+            true => self.fresh.handle_started(wanted),
+            false => self.backlogs[class].handle_started(wanted),
+        }
     }
 
-    /// The primary now holds what `object` is waiting for. That does not make it a fresh save.
-    pub fn handle_ashore(&mut self, object: ObjectId) {
-        if self.intake.unsupplied.contains(&object) {
-            self.handle_changed(object);
+    pub fn handle_ended(&mut self, class: Class, wanted: &Wanted) {
+        match class.is_fresh() {
+            true => self.fresh.handle_ended(wanted),
+            false => self.backlogs[class].handle_ended(wanted),
         }
-        self.handle_news();
+    }
+}
+
+impl Puller {
+    /// These entries are not fresh. It must be said before any of them is seen.
+    pub fn handle_horizon(&mut self, horizon: &Horizon) {
+        self.intake.fresh.handle_horizon(horizon);
+    }
+
+    pub fn handle_changed(&mut self, object: ObjectId) {
+        self.intake.changed.push(object);
     }
 
     /// Anything may have changed.
@@ -79,6 +94,7 @@ impl Puller {
     pub(super) fn handle_new_source(&mut self) {
         Class::BY_SIZE.into_iter().for_each(|class| self.intake.sweeps[class].handle_new_source());
         self.intake.repairs.handle_new_source();
+        self.intake.retries.handle_new_source();
     }
 
     /// The store has found more damage.
@@ -88,6 +104,7 @@ impl Puller {
 
     pub fn handle_news(&mut self) {
         Class::BY_SIZE.into_iter().for_each(|class| self.intake.sweeps[class].handle_news());
+        self.intake.retries.handle_news();
     }
 
     /// Somebody is waiting for these. They go before any that were asked for earlier.
@@ -112,6 +129,10 @@ impl Puller {
                 self.hurry(wanted.key());
             }
         }
+        if self.intake.retries.poll(now).is_some() {
+            self.intake.retries.advance(None);
+            self.intake.changed.append(&mut self.intake.unsupplied);
+        }
         for object in std::mem::take(&mut self.intake.changed) {
             self.review(now, object, wants.of(object));
         }
@@ -124,9 +145,7 @@ impl Puller {
             }
             wants.of(settled).into_iter().for_each(|wanted| self.line_up(now, wanted));
         }
-        for class in Class::BY_SIZE {
-            self.admit_fresh(now, class, wants);
-        }
+        self.admit_fresh(now, wants);
         for class in Class::BY_SIZE {
             self.sweep(now, class, wants);
             self.admit_backlog(now, class, wants);
@@ -197,25 +216,28 @@ impl Puller {
     }
 
     fn line_up(&mut self, now: Duration, wanted: Wanted) {
-        let displaced = match wanted.class().fast_lane() {
-            Some(_) => self.intake.fresh[wanted.fresh_class()].push(now, wanted),
-            None => Some(wanted),
-        };
-        displaced.into_iter().for_each(|wanted| self.join_backlog(wanted));
+        for wanted in self.intake.fresh.push(now, wanted) {
+            self.join_backlog(wanted);
+        }
     }
 
-    fn admit_fresh(&mut self, now: Duration, class: Class, wants: &dyn Wants) {
-        let Some((fast, backlog)) = class.fast_lane() else { return };
-        while self.has_room(fast)
-            && let Some(wanted) = self.intake.fresh[class].pop_freshest(now)
-        {
-            wants.still(wanted.seen).into_iter().for_each(|wanted| self.take_on(now, wanted, fast));
+    fn admit_fresh(&mut self, now: Duration, wants: &dyn Wants) {
+        for class in Class::FRESH {
+            while self.has_room(class)
+                && let Some(wanted) = self.intake.fresh.pop(now, class)
+            {
+                let Some(wanted) = wants.still(wanted.seen) else { continue };
+                self.take_on(now, wanted, class);
+                // It waits for any earlier version that is on its way, and that must not wait for the backlog.
+                if self.jobs.get(&wanted.key()).is_some_and(|job| job.class == Class::Small) {
+                    self.hurry(wanted.key());
+                }
+            }
         }
-        // With nothing to pass, there is no point in waiting for the fast lane.
-        let mut ahead = self.active[class] + self.intake.backlogs[class].len();
-        while let Some(wanted) = self.intake.fresh[class].pop_stale(now, ahead < backlog) {
-            self.join_backlog(wanted);
-            ahead += 1;
+        for class in Class::BY_SIZE {
+            if self.active[class] + self.intake.backlogs[class].len() == 0 {
+                self.intake.fresh.take_bursts(now, class).into_iter().for_each(|it| self.join_backlog(it));
+            }
         }
     }
 
@@ -266,7 +288,10 @@ impl Puller {
                 if wanted.class() == class
                     && self.intake.settling.iter().all(|&(_, object)| object != wanted.seen.object)
                 {
-                    self.take_on(now, wanted, class);
+                    match self.intake.fresh.class_of(&wanted) {
+                        Some(_) => self.line_up(now, wanted),
+                        None => self.take_on(now, wanted, class),
+                    }
                 }
             }
             !stopped
@@ -277,6 +302,7 @@ impl Puller {
 
     fn take_on(&mut self, now: Duration, wanted: Wanted, class: Class) {
         let key = wanted.key();
+        let class = self.intake.fresh.class_of(&wanted).filter(|_| class == wanted.class()).unwrap_or(class);
         if let Some(job) = self.jobs.get_mut(&key) {
             job.outdated |= !job.is_for(&wanted);
             return;
@@ -319,8 +345,8 @@ impl Puller {
             self.active[class] -= 1;
             self.active[Class::Urgent] += 1;
             if let Some(wanted) = &job.wanted {
-                self.intake.backlogs[class].handle_ended(wanted);
-                self.intake.backlogs[Class::Urgent].handle_started(wanted);
+                self.intake.handle_ended(class, wanted);
+                self.intake.handle_started(Class::Urgent, wanted);
             }
             self.actions.requests.extend(job.source().map(|source| (source, Request::Hurry(job.file))));
         }
@@ -367,9 +393,9 @@ impl Puller {
         for class in Class::BY_SIZE.into_iter().filter(|&class| job.outdated || class == wanted.class()) {
             self.intake.sweeps[class].handle_miss(now);
         }
-        if matches!(job.class, Class::FreshSmall | Class::FreshMedium) {
-            self.intake.unsupplied.truncate(MAX_UNSUPPLIED - 1);
-            self.intake.unsupplied.push_front(wanted.seen.object);
+        if job.class.is_fresh() && self.intake.unsupplied.len() < MAX_UNSUPPLIED {
+            self.intake.unsupplied.push(wanted.seen.object);
+            self.intake.retries.handle_miss(now);
         }
         let author_lacks = self.peers.get(&wanted.author).is_some_and(|author| !author.is_silent);
         self.intake.given_up.push((wanted, job.outdated && author_lacks));

@@ -188,7 +188,7 @@ impl Puller {
     fn start(&mut self, now: Duration, key: Key, class: Class, job: Job) {
         self.turns += 1;
         self.active[class] += 1;
-        job.wanted.inspect(|wanted| self.intake.backlogs[class].handle_started(wanted));
+        job.wanted.inspect(|wanted| self.intake.handle_started(class, wanted));
         self.by_file.entry(job.file).or_insert(key);
         self.jobs.insert(key, Job { class, turn: self.turns, started_at: now, advanced_at: now, ..job });
         self.sourceless.push(key);
@@ -229,7 +229,7 @@ impl Puller {
         self.leave_line(key);
         let job = self.jobs.remove(&key)?;
         self.active[job.class] -= 1;
-        job.wanted.inspect(|wanted| self.intake.backlogs[job.class].handle_ended(wanted));
+        job.wanted.inspect(|wanted| self.intake.handle_ended(job.class, wanted));
         if self.by_file.get(&job.file) == Some(&key) {
             self.by_file.remove(&job.file);
             self.release_parked(job.file, Search::Waited);

@@ -1,5 +1,6 @@
 //! The protocol's decisions, without sockets or real time.
 
+mod freshness;
 mod pulling;
 mod relaying;
 mod spending;

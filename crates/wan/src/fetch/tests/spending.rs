@@ -159,7 +159,7 @@ fn a_fresh_save_is_not_crowded_out_when_the_primary_stores_a_backlog() {
     (1..3000).for_each(|file| _ = world.save(file, &noise(file, 2000)));
     world.run(5);
     let fresh = world.save(3000, &noise(0, 2000));
-    (1000..2000).for_each(|file| world.sites[HERE].puller.handle_ashore(object(file)));
+    (1000..2000).for_each(|_| world.sites[HERE].puller.handle_news());
     world.run(2);
     assert!(world.sites[HERE].landed.contains(&fresh));
 }

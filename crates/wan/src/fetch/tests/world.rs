@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hawser_content::{Options, Store};
-use hawser_model::{Content, ObjectId, Origin, Seen, SiteId, VersionId};
+use hawser_model::{Content, Lamport, ObjectId, Origin, Seen, SiteId, VersionId};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
-use crate::fetch::class::Way;
+use crate::fetch::class::{Class, Way};
 use crate::fetch::job::Wanted;
 use crate::fetch::ledger::Ledger;
 use crate::fetch::message::Request;
@@ -69,6 +69,8 @@ pub struct Site {
     pub sent_bytes: usize,
     pub received_bytes: usize,
     pub asks_received: usize,
+    /// The class in which each of `landed` came.
+    pub classes: Vec<Class>,
     ledger: Mutex<Ledger>,
 }
 
@@ -84,6 +86,8 @@ pub struct World {
     links: BTreeMap<(usize, usize), Supply>,
     pub now: Duration,
     serial: u64,
+    /// Who makes the next saves.
+    pub user: u32,
     pub dir: TempDir,
 }
 
@@ -111,6 +115,7 @@ impl World {
                 sent_bytes: 0,
                 received_bytes: 0,
                 asks_received: 0,
+                classes: Vec::new(),
                 ledger: Ledger::new(site == PRIMARY).into(),
             }
         };
@@ -119,6 +124,7 @@ impl World {
             links: BTreeMap::new(),
             now: Duration::ZERO,
             serial: 0,
+            user: 0,
             dir,
         }
     }
@@ -159,10 +165,25 @@ impl World {
         let seen = Seen { object, version: VersionId { serial: self.serial, ..object.0 } };
         let base =
             site.landed.iter().rfind(|landed| landed.seen.object == object).map(|landed| landed.content);
-        let wanted = Wanted { seen, content, base, author: id(AUTHOR), stored: false };
+        let wanted = Wanted {
+            seen,
+            content,
+            base,
+            author: id(AUTHOR),
+            user: self.user,
+            lamport: Lamport(self.serial),
+            folder: ObjectId::ROOT,
+            stored: false,
+        };
         site.tree.0.insert(object, wanted);
         site.puller.handle_changed(object);
         wanted
+    }
+
+    /// All that has been announced since the last step was saved before link-up.
+    pub fn draw_horizon(&mut self) {
+        let horizon = FromIterator::from_iter([(object(0).0.origin, Lamport(self.serial))]);
+        self.sites.iter_mut().for_each(|site| site.puller.handle_horizon(&horizon));
     }
 
     pub fn store(&self, site: usize, bytes: &[u8]) -> Content {
@@ -187,6 +208,7 @@ impl World {
             let site = &mut self.sites[at];
             let actions = site.puller.poll(self.now, &site.tree);
             let again = actions.poll_again || !actions.arrivals.is_empty();
+            site.classes.extend(actions.arrivals.iter().map(|arrival| arrival.class));
             for wanted in actions.arrivals.iter().map(|arrival| arrival.wanted) {
                 assert_eq!(site.store.verify(wanted.content).unwrap(), []);
                 if site.tree.0.get(&wanted.seen.object) == Some(&wanted) {

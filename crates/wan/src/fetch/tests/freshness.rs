@@ -1,0 +1,108 @@
+//! Saves made after link-up, against a backlog and against each other.
+
+use super::world::*;
+use crate::fetch::class::Class;
+use crate::fetch::job::Wanted;
+
+/// A slow link that has just come up, with minutes of small files to carry.
+fn behind_a_backlog() -> World {
+    let mut world = World::new();
+    world.sites[AUTHOR].rate_bytes = 250_000;
+    (1..1500).for_each(|file| _ = world.save(file, &noise(file, 20_000)));
+    world.draw_horizon();
+    world
+}
+
+fn has_landed(world: &World, saves: &[Wanted]) -> bool {
+    saves.iter().all(|save| world.sites[HERE].landed.contains(save))
+}
+
+#[test]
+fn what_was_saved_before_link_up_never_goes_express() {
+    let mut world = World::new();
+    // The log comes in bursts, and the first of them is all that there is for a while.
+    for burst in 0..5 {
+        (0..10).map(|file| 10 * burst + file).for_each(|file| _ = world.save(file, &noise(file, 2000)));
+        world.draw_horizon();
+        world.run(3);
+    }
+    assert_eq!(world.sites[HERE].classes, [Class::Small; 50]);
+}
+
+#[test]
+fn a_save_that_arrives_with_the_end_of_the_backlog_passes_it() {
+    let mut world = behind_a_backlog();
+    let saves = [world.save(2000, &noise(2000, 20_000)), world.save(2001, &noise(2001, 100_000))];
+    world.run(4);
+    assert!(has_landed(&world, &saves));
+}
+
+#[test]
+fn saves_that_must_wait_for_each_other_do_not_join_the_backlog() {
+    let mut world = behind_a_backlog();
+    world.run(3);
+    let saves = Vec::from_iter((2000..2090).map(|file| world.save(file, &noise(file, 20_000))));
+    world.run(20);
+    assert!(has_landed(&world, &saves));
+}
+
+#[test]
+fn a_flood_delays_nobody_else_and_leaves_the_backlog_its_turn() {
+    let mut world = behind_a_backlog();
+    let mut saves = Vec::new();
+    for step in 0..20 {
+        world.user = 1;
+        let flood = (0..200).map(|file| 10_000 + 200 * step + file);
+        flood.for_each(|file| _ = world.save(file, &noise(file, 20_000)));
+        world.user = 2;
+        saves.push(world.save(2000 + step, &noise(2000 + step, 20_000)));
+        world.run(1);
+        assert!(has_landed(&world, &saves[..saves.len() - 1]));
+    }
+    let landed_of = |user| world.sites[HERE].landed.iter().filter(|it| it.user == user).count();
+    assert!(landed_of(0) > 20 * 250_000 / 20_000 / 2, "only {} of the backlog", landed_of(0));
+}
+
+#[test]
+fn a_save_passes_the_end_of_its_own_authors_flood() {
+    let mut world = behind_a_backlog();
+    (2000..3000).for_each(|file| _ = world.save(file, &noise(file, 20_000)));
+    world.run(2);
+    let save = world.save(3000, &noise(3000, 20_000));
+    world.run(3);
+    assert!(has_landed(&world, &[save]));
+}
+
+#[test]
+fn a_save_that_its_source_lacked_at_first_is_still_fresh() {
+    let mut world = behind_a_backlog();
+    world.run(3);
+    let bytes = noise(2000, 20_000);
+    let save = world.announce(HERE, 2000, world.store(PRIMARY, &bytes));
+    world.run(10);
+    world.store(AUTHOR, &bytes);
+    world.sites[HERE].puller.handle_news();
+    world.run(4);
+    assert!(has_landed(&world, &[save]));
+}
+
+#[test]
+fn a_save_that_only_a_walk_finds_is_still_fresh() {
+    let mut world = World::new();
+    let (content, like) = (world.store(AUTHOR, b"keel"), world.save(1, b"hull"));
+    world.run(2);
+    let seen = hawser_model::Seen { object: object(2), ..like.seen };
+    world.sites[HERE].tree.0.insert(seen.object, Wanted { seen, content, ..like });
+    world.sites[HERE].puller.handle_unknown_changes();
+    world.finish_within(3);
+    assert_eq!(world.sites[HERE].classes, [Class::FreshSmall; 2]);
+}
+
+#[test]
+fn a_save_does_not_wait_for_an_earlier_version_deep_in_the_senders_queue() {
+    let mut world = behind_a_backlog();
+    world.run(3);
+    let save = world.save(400, &noise(2000, 20_000));
+    world.run(5);
+    assert!(has_landed(&world, &[save]));
+}
