@@ -15,6 +15,7 @@ mod databases;
 mod demo;
 mod editors;
 mod founding;
+mod freshness;
 mod full_disk;
 mod import;
 mod interface;

@@ -1,10 +1,13 @@
 //! Whatever one site has accepted, it can pass on in batches that the next will accept. No call nests
 //! directories so deep that walking up from them would hold a site up.
 
-use hawser_model::{Attrs, Body, Content, Name, NodeId, codec};
-use hawser_replica::{Command, Log, MAX_MESSAGE_BYTES, Message, Refusal, Reply};
+use std::time::Duration;
+
+use hawser_model::{Attrs, Body, Content, EntryId, Name, NodeId, codec};
+use hawser_replica::{Command, Exchange, Log, MAX_MESSAGE_BYTES, Message, Refusal, Reply};
 use hawser_sim::history::PRIMARY;
 use hawser_sim::hostile::{BYSTANDER, LIAR as RELAY, Replica};
+use hawser_sim::signing_key;
 use hawser_tree::{At, Call, CallError, Ino, MAX_DEPTH, RenameMode, View};
 
 fn at(name: &str) -> At {
@@ -47,6 +50,47 @@ fn relay(from: &mut Replica) -> (Replica, u64, usize) {
     let bytes = said.iter().map(|message| codec::encode(message).len()).max().unwrap();
     assert!(bytes <= MAX_MESSAGE_BYTES, "a message has {bytes} bytes");
     (next, said.iter().map(commits).max().unwrap(), bytes)
+}
+
+/// Passes messages both ways until there are no more.
+fn talk(mut ends: [(&mut Exchange, &mut Replica); 2], now: Duration) {
+    let ids = ends.each_ref().map(|(_, end)| View::new(&end.rows).site());
+    for (from, to) in [(0, 1), (1, 0)].into_iter().cycle().take(8) {
+        while let Some(message) = ends[from].0.poll_message(now, &Log::new(&ends[from].1.rows), ids[to]) {
+            let (exchange, end) = &mut ends[to];
+            if let Some(batch) = exchange.handle_message(&Log::new(&end.rows), ids[from], message).unwrap() {
+                end.execute(&Command::ingest(batch)).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_backlog_is_still_one_when_it_is_passed_on_and_later_saves_are_not() {
+    for (entries, is_backlog) in [(200, true), (3, false)] {
+        let [(mut at_hub, mut hub), (mut at_sea, mut vessel), (mut ashore, mut office)] =
+            [PRIMARY, RELAY, BYSTANDER]
+                .map(|site| (Exchange::new(signing_key(site), Duration::ZERO), Replica::new(site)));
+        let link = |at_hub: &mut Exchange, hub: &mut Replica, exchange: &mut Exchange, site: &mut Replica| {
+            at_hub.handle_connected(Duration::ZERO, View::new(&site.rows).site());
+            exchange.handle_connected(Duration::ZERO, View::new(&hub.rows).site());
+            talk([(at_hub, hub), (exchange, site)], Duration::ZERO);
+        };
+        link(&mut at_hub, &mut hub, &mut ashore, &mut office);
+        work(&mut vessel, "old", entries, 0);
+        let origin = Log::new(&vessel.rows).origin();
+        let last_old = Log::new(&vessel.rows).held().get(origin);
+        link(&mut at_hub, &mut hub, &mut at_sea, &mut vessel);
+        work(&mut vessel, "new", 200, 0);
+        talk([(&mut at_hub, &mut hub), (&mut at_sea, &mut vessel)], Duration::from_secs(1));
+        talk([(&mut at_hub, &mut hub), (&mut ashore, &mut office)], Duration::from_secs(1));
+
+        let lamport = |seq| Log::new(&office.rows).entry(EntryId { origin, seq }).unwrap().lamport;
+        for horizon in [at_hub.horizon(), ashore.horizon()] {
+            assert_eq!(horizon.covers(origin, lamport(last_old)), is_backlog);
+            assert!(!horizon.covers(origin, lamport(last_old + 1)));
+        }
+    }
 }
 
 #[test]

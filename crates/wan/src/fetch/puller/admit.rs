@@ -129,6 +129,7 @@ impl Puller {
                 self.hurry(wanted.key());
             }
         }
+        let idle = Vec::from_iter(Class::BY_SIZE.into_iter().filter(|&class| self.is_idle(class)));
         if self.intake.retries.poll(now).is_some() {
             self.intake.retries.advance(None);
             self.intake.changed.append(&mut self.intake.unsupplied);
@@ -145,7 +146,7 @@ impl Puller {
             }
             wants.of(settled).into_iter().for_each(|wanted| self.line_up(now, wanted));
         }
-        self.admit_fresh(now, wants);
+        self.admit_fresh(now, &idle, wants);
         for class in Class::BY_SIZE {
             self.sweep(now, class, wants);
             self.admit_backlog(now, class, wants);
@@ -221,7 +222,12 @@ impl Puller {
         }
     }
 
-    fn admit_fresh(&mut self, now: Duration, wants: &dyn Wants) {
+    fn is_idle(&self, class: Class) -> bool {
+        self.active[class] + self.intake.backlogs[class].len() == 0
+    }
+
+    /// The `idle` classes had no backlog before this poll.
+    fn admit_fresh(&mut self, now: Duration, idle: &[Class], wants: &dyn Wants) {
         for class in Class::FRESH {
             while self.has_room(class)
                 && let Some(wanted) = self.intake.fresh.pop(now, class)
@@ -234,10 +240,8 @@ impl Puller {
                 }
             }
         }
-        for class in Class::BY_SIZE {
-            if self.active[class] + self.intake.backlogs[class].len() == 0 {
-                self.intake.fresh.take_bursts(now, class).into_iter().for_each(|it| self.join_backlog(it));
-            }
+        for &class in idle {
+            self.intake.fresh.take_bursts(now, class).into_iter().for_each(|it| self.join_backlog(it));
         }
     }
 

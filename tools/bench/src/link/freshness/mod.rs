@@ -1,5 +1,7 @@
 //! How long a small save takes to be readable elsewhere, whatever else the links are carrying.
 
+mod link_up;
+
 use std::fs;
 use std::thread::{self, sleep};
 use std::time::Duration;
@@ -40,8 +42,14 @@ pub struct Arguments {
     /// The size of each file in the backlog.
     #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u16).range(1..))]
     backlog_file_kb: u16,
+    /// The backlog in each direction when a vessel returns, in files of 16 KB.
+    #[arg(long, default_value_t = 60)]
+    return_megabytes: usize,
+    /// The length of a long log from the shore. The vessel's is a tenth of it.
+    #[arg(long, default_value_t = 200_000)]
+    entries: usize,
     /// What else is going on.
-    #[arg(long, value_enum, num_args = 1.., default_values = ["quiet", "primary-cut-off", "large-file", "backlog"])]
+    #[arg(long, value_enum, num_args = 1.., default_values = ["quiet", "primary-cut-off", "large-file", "backlog", "return", "return-behind-log"])]
     situations: Vec<Situation>,
 }
 
@@ -53,19 +61,28 @@ enum Situation {
     LargeFile,
     /// It has just saved as much in many files.
     Backlog,
+    /// A vessel's link has just come up, with a backlog of content each way.
+    Return,
+    /// And a long log before that.
+    ReturnBehindLog,
 }
 
 pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
-    each_at_once(&arguments.situations, |&situation| measure(run, arguments, situation)).map(drop)
+    let lines = each_at_once(&arguments.situations, |&situation| measure(run, arguments, situation))?;
+    lines.into_iter().flatten().for_each(|line| println!("{line}"));
+    Ok(())
 }
 
-fn measure(run: &Run, arguments: &Arguments, situation: Situation) -> Result<()> {
+fn measure(run: &Run, arguments: &Arguments, situation: Situation) -> Result<Vec<String>> {
+    if matches!(situation, Situation::Return | Situation::ReturnBehindLog) {
+        return link_up::measure(run, arguments, situation);
+    }
     let bed = Testbed::start(run, firm(3, 1, 2.0))?;
     let (root, bytes) = (bed.root(AUTHOR), arguments.megabytes * MB);
     let file_bytes = usize::from(arguments.backlog_file_kb) * KB;
     bed.follow(AUTHOR)?;
     match situation {
-        Situation::Quiet => {}
+        Situation::Quiet | Situation::Return | Situation::ReturnBehindLog => {}
         Situation::PrimaryCutOff => bed.lab.cut(PRIMARY)?,
         Situation::LargeFile => fs::write(root.join("large"), noise(run.seed, bytes))?,
         Situation::Backlog => (0..bytes / file_bytes).into_par_iter().try_for_each(|n| {
@@ -75,8 +92,9 @@ fn measure(run: &Run, arguments: &Arguments, situation: Situation) -> Result<()>
     let behind = matches!(situation, Situation::LargeFile | Situation::Backlog);
     sleep(if behind { HEAD_START } else { Duration::ZERO });
 
-    for ((site, target), times) in READERS.into_iter().zip(save_and_watch(&bed, !run.seed, arguments.saves)?)
-    {
+    let times = save_and_watch(&bed, AUTHOR, READERS.map(|(site, _)| site), !run.seed, arguments.saves)?;
+    let mut lines = Vec::new();
+    for ((site, target), times) in READERS.into_iter().zip(times) {
         if behind && run.system == System::Hawser {
             ensure!(
                 bed.lab.status(site)?.incoming_bytes > 0,
@@ -84,29 +102,35 @@ fn measure(run: &Run, arguments: &Arguments, situation: Situation) -> Result<()>
             );
         }
         let [p50, p95, max] = [0.5, 0.95, 1.0].map(|share| times.quantile_ms(share) / 1e3);
-        println!(
+        lines.push(format!(
             "{situation:?}, at {site}: p50 {p50:.2} max {max:.2} p95 {p95:.2} s {}",
             at_most(p95, target)
-        );
+        ));
     }
-    Ok(())
+    Ok(lines)
 }
 
 /// For each reader, the times from the return of a save until it can be read there.
-fn save_and_watch(bed: &Testbed, seed: u64, saves: usize) -> Result<[Latencies; 2]> {
+fn save_and_watch<const N: usize>(
+    bed: &Testbed,
+    author: &str,
+    readers: [&str; N],
+    seed: u64,
+    saves: usize,
+) -> Result<[Latencies; N]> {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     thread::scope(|scope| {
         let mut watchers = Vec::new();
         for n in 0..saves {
-            let (name, bytes) = (format!("note-{n}"), noise(rng.random(), SAVE_BYTES));
-            fs::write(bed.root(AUTHOR).join(&name), &bytes)?;
-            watchers.push(READERS.map(|(site, _)| {
+            let (name, bytes) = (format!("note-{n}-by-{author}"), noise(rng.random(), SAVE_BYTES));
+            fs::write(bed.root(author).join(&name), &bytes)?;
+            watchers.push(readers.map(|site| {
                 let (path, bytes) = (bed.root(site).join(&name), bytes.clone());
                 scope.spawn(move || files::arrival(&path, &bytes, GIVE_UP))
             }));
             sleep(Duration::from_millis(rng.random_range(500..1500)));
         }
-        let mut times: [Latencies; 2] = Default::default();
+        let mut times = readers.map(|_| Latencies::default());
         for (reader, watcher) in watchers.into_iter().flat_map(|pair| pair.into_iter().enumerate()) {
             times[reader].push(watcher.join().expect("no panic")?.unwrap_or(GIVE_UP));
         }
