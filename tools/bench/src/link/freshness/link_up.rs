@@ -36,8 +36,8 @@ pub fn measure(run: &Run, arguments: &Arguments, situation: Situation) -> Result
     let is_up = || Ok(bed.lab.status(VESSEL)?.peers.iter().any(|it| it.site == PRIMARY && it.connected));
     poll(GIVE_UP, is_up)?.context("the link did not come up")?;
 
-    let lines = each_at_once([(AUTHOR, VESSEL), (VESSEL, AUTHOR)], |(from, to)| {
-        let [times] = save_and_watch(&bed, from, [to], run.seed ^ from.len() as u64, arguments.saves)?;
+    each_at_once([(AUTHOR, VESSEL, run.seed), (VESSEL, AUTHOR, !run.seed)], |(from, to, seed)| {
+        let [times] = save_and_watch(&bed, from, [to], seed.rotate_left(32), arguments.saves)?;
         let [p50, p99] = [0.5, 0.99].map(|share| times.quantile_ms(share) / 1e3);
         let is_behind = bed.lab.status(to)?.incoming_bytes > 0;
         Ok(format!(
@@ -45,8 +45,7 @@ pub fn measure(run: &Run, arguments: &Arguments, situation: Situation) -> Result
             at_most(p99, TARGET_SECONDS),
             if is_behind { "" } else { ", and the backlog had run out" }
         ))
-    })?;
-    Ok(lines)
+    })
 }
 
 fn write_log(folder: &Path, entries: usize) -> Result<()> {
