@@ -10,6 +10,9 @@ use crate::limits;
 /// A smaller picture gains less than its models take to learn.
 const LEAST_BYTES: usize = 4096;
 
+/// Pictures whose scans agree for so long probably have more in common, as with a document's thumbnail.
+pub const MARK_BYTES: usize = 1024;
+
 fn features() -> EnabledFeatures {
     EnabledFeatures {
         max_partitions: 1,
@@ -51,7 +54,9 @@ pub fn scans(data: &[u8], work: &mut u64) -> Option<Range<usize>> {
 pub fn recode(picture: &[u8]) -> Option<Vec<u8>> {
     let mut text = Cursor::new(Vec::new());
     encode_lepton(&mut Cursor::new(picture), &mut text, &features(), &SingleThreadPool::default()).ok()?;
-    Some(text.into_inner()).filter(|text| text.len() < picture.len())
+    // A screenshot repeats itself, which zstd sees and Lepton does not.
+    let plain = zstd::bulk::compress(picture, 3).ok()?.len();
+    Some(text.into_inner()).filter(|text| text.len() < plain * 9 / 10)
 }
 
 pub fn pack(mut text: &[u8]) -> Option<Vec<u8>> {

@@ -251,7 +251,9 @@ impl<'a, 'old> Walk<'a, 'old> {
     }
 
     fn picture(&mut self, picture: &[u8], first_scan: usize, depth: usize) -> io::Result<()> {
-        if self.is_kept(&picture[first_scan..], depth) == Some(false) && matches!(self.goal, Goal::Form(_)) {
+        if self.is_kept(&picture[first_scan..][..jpeg::MARK_BYTES], depth) == Some(false)
+            && matches!(self.goal, Goal::Form(_))
+        {
             return self.recoded(picture, || Some((Codec::Jpeg, jpeg::recode(picture)?)));
         }
         self.out.text(picture)
