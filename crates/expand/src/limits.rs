@@ -18,6 +18,9 @@ pub const EXPANSION: u64 = 64;
 /// How many more may be unpacked in any file.
 pub const FREE_BYTES: u64 = 32 << 20;
 
+/// How many earlier places may be tried for each byte of text, on average, in predicting a writer's copies.
+pub const TRIES: usize = 256;
+
 /// The longest side of a JPEG that is recoded, in pixels. Each takes up to six bytes of memory.
 pub const PICTURE_SIDE: u32 = 8192;
 

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::blocks::{LITERAL, Token};
-use crate::common_length;
+use crate::{common_length, limits};
 
 pub const WINDOW: usize = 1 << 15;
 const LONGEST: usize = 258;
@@ -43,6 +43,8 @@ pub struct Matcher<'a> {
     chained: usize,
     /// The longer copy, for whose sake a literal was predicted.
     deferred: Option<(usize, Token)>,
+    /// How many places it has tried.
+    tried: usize,
 }
 
 impl<'a> Matcher<'a> {
@@ -50,7 +52,7 @@ impl<'a> Matcher<'a> {
         fn zeros<const N: usize>() -> Box<[u32; N]> {
             vec![0; N].try_into().expect("the lengths are equal")
         }
-        Self { habits, text, at, latest: zeros(), earlier: zeros(), chained: 0, deferred: None }
+        Self { habits, text, at, latest: zeros(), earlier: zeros(), chained: 0, deferred: None, tried: 0 }
     }
 
     #[inline]
@@ -97,7 +99,10 @@ impl<'a> Matcher<'a> {
         if length >= ahead.len() {
             return LITERAL;
         }
-        for back in self.distances(at).take(tries.into()) {
+        let (tries, mut tried) =
+            ((limits::TRIES * (at + WINDOW)).saturating_sub(self.tried).min(tries.into()), 0);
+        for back in self.distances(at).take(tries) {
+            tried += 1;
             let there = &self.text[at - back..];
             if there[length - 1..=length] == ahead[length - 1..=length] {
                 let common = common_length(there, ahead);
@@ -109,6 +114,7 @@ impl<'a> Matcher<'a> {
                 }
             }
         }
+        self.tried += tried;
         let token = Token { length: length as u16, distance: distance as u16 };
         let is_poor =
             token.length < self.habits.shortest || length == 3 && token.distance > self.habits.triple_reach;
@@ -152,5 +158,26 @@ impl<'a> Matcher<'a> {
     pub fn longest(&self, distance: usize) -> Option<usize> {
         let ahead = &self.text[self.at..self.text.len().min(self.at + LONGEST)];
         Some(common_length(&self.text[self.at.checked_sub(distance)?..], ahead))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::deflate::writers::WRITERS;
+
+    #[test]
+    fn a_text_of_endless_chains_takes_limited_work() {
+        let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let text: Vec<u8> = (0..40_000).map(|_| random.random_range(0..2)).collect();
+        let keenest = WRITERS.iter().map(|writer| writer.0).max_by_key(|habits| (habits.tries, habits.lazy));
+        let mut matcher = Matcher::new(keenest.unwrap(), &text, 0);
+        for _ in &text {
+            matcher.predict();
+            matcher.advance(LITERAL);
+        }
+        assert!(matcher.tried <= limits::TRIES * (text.len() + WINDOW));
     }
 }
