@@ -2,9 +2,10 @@
 //!
 //! For `Hull rev C.dwg` that is `Hull rev B.dwg`, whether it is still beside it or has just been deleted.
 
-use hawser_model::{Content, Name, Place, Seen};
+use hawser_model::{Content, Kind, Name, Place, Seen};
 
-use super::{Cursor, View};
+use super::{Cursor, Listed, Page, View};
+use crate::Ino;
 
 /// How many names are looked at, from each of a few places in a directory.
 const NEIGHBOURS: usize = 24;
@@ -45,7 +46,8 @@ impl View<'_> {
         Some(self.branch_of(seen)?.place)
     }
 
-    /// What `seen` probably resembles, closest first: its own past, then files of its kind in its directory.
+    /// What `seen` probably resembles, closest first: its own past, files of its kind in its directory, and
+    /// those of its name in the directories beside that.
     pub fn relatives(&self, seen: Seen) -> Vec<Relative> {
         let Some(place) = self.place_of(seen) else { return Vec::new() };
         let relative =
@@ -62,15 +64,17 @@ impl View<'_> {
         });
         let mut relatives = Vec::from_iter(first.into_iter().chain(deleted));
 
-        let (key, dir) = (self.key(&place.name), self.directory_of(place.parent));
-        let stem = key.iter().rposition(|&byte| byte == b'.').unwrap_or(key.len());
-        let starts = [stem.saturating_sub(2), stem / 2, 0].map(|length| Cursor(key[..length].to_vec()));
-        let pages =
-            starts.iter().filter_map(|start| self.list(dir.as_ref()?.ino, Some(start), NEIGHBOURS).ok());
-        let named = pages
-            .flat_map(|page| page.names)
-            .filter_map(|it| Some((kinship(&place.name, &it.name)?, it.ino)));
-        let mut named = Vec::from_iter(named);
+        let dir = self.directory_of(place.parent).and_then(|dir| self.stat(dir.ino).ok());
+        let beside = dir.iter().flat_map(|dir| self.names_near(dir.ino, &place.name));
+        let above =
+            dir.as_ref().and_then(|dir| Some((self.directory_of(dir.place.parent)?.ino, &dir.place.name)));
+        let next_door = above.into_iter().flat_map(|(above, name)| self.names_near(above, name));
+        let namesakes = next_door.filter(|it| it.kind == Kind::Directory).filter_map(|other| {
+            Some((place.name.clone(), self.thing_named(&self.directory(other.ino).ok()?, &place.name)?.ino()))
+        });
+        let named = namesakes.chain(beside.map(|it| (it.name, it.ino)));
+        let mut named =
+            Vec::from_iter(named.filter_map(|(name, ino)| Some((kinship(&place.name, &name)?, ino))));
         named.sort_unstable_by(|a, b| b.cmp(a));
         named.dedup();
         let shown = named.into_iter().filter_map(|(kinship, ino)| {
@@ -80,6 +84,17 @@ impl View<'_> {
         relatives.extend(shown.take(MAX_RELATIVES));
         relatives.sort_by_key(|it| std::cmp::Reverse(it.kinship));
         relatives
+    }
+
+    /// Some names that start as `name` does, or else the first.
+    fn names_near(&self, dir: Ino, name: &Name) -> Vec<Listed> {
+        let key = self.key(name);
+        let stem = key.iter().rposition(|&byte| byte == b'.').unwrap_or(key.len());
+        let page = |length: usize| self.list(dir, Some(&Cursor(key[..length].to_vec())), NEIGHBOURS).ok();
+        let Some(Page { mut names, next }) = page(0) else { return Vec::new() };
+        let more = next.into_iter().flat_map(|_| [stem.saturating_sub(2), stem / 2]).filter_map(page);
+        names.extend(more.flat_map(|page| page.names));
+        names
     }
 }
 

@@ -64,7 +64,11 @@ fn an_edit_finds_its_base_however_it_is_saved() {
     let (lab, mut model) = (slow_fleet(&["skarv"]), text(1, 1200));
     let at = |name: &str| lab.mount("skarv").join(name);
     let plain_bytes = cost(&lab, "skarv", || save(&lab, "skarv", "hull rev A.3mf", &model));
-    let ways: [(&str, Saving); 5] = [
+    for folder in ["rev C", "rev D"] {
+        fs::create_dir(at(folder)).unwrap();
+    }
+    cost(&lab, "skarv", || save(&lab, "skarv", "rev C/deck.3mf", &model));
+    let ways: [(&str, Saving); 6] = [
         ("in place", &|model| save(&lab, "skarv", "hull rev A.3mf", model)),
         ("by a temporary file", &|model| {
             save(&lab, "skarv", "~hull.tmp", model);
@@ -78,6 +82,9 @@ fn an_edit_finds_its_base_however_it_is_saved() {
             fs::remove_file(at("hull rev B.3mf")).unwrap();
             seal(&lab, "skarv");
             lab.heal("skarv").unwrap();
+        }),
+        ("in a new folder", &|model| {
+            save(&lab, "skarv", "rev D/deck.3mf", model);
         }),
         ("at the other site", &|model| save(&lab, "bergen", "issued.3mf", model)),
     ];
@@ -112,6 +119,23 @@ fn a_patch_resumes_after_a_cut_and_after_the_death_of_either_end() {
     converge(&lab);
     let whole = fs::read(lab.mount("skarv").join("hull.3mf")).unwrap();
     assert!(received() < whole.len() as u64, "{} bytes for a file of {}", received(), whole.len());
+}
+
+#[test]
+fn a_site_that_is_cut_off_makes_its_patches_meanwhile() {
+    if !privileged() {
+        return;
+    }
+    let (lab, model) = (slow_fleet(&["skarv"]), text(1, 400));
+    let plain_bytes = cost(&lab, "skarv", || save(&lab, "skarv", "hull.3mf", &model));
+    let packs = || fs::read_dir(lab.data_dir("skarv").join("content/packs")).unwrap();
+    let stored = || packs().map(|pack| pack.unwrap().metadata().unwrap().len()).sum::<u64>();
+    lab.cut("skarv").unwrap();
+    let (next, before) = (archive(&edited(&model, 2, 100)), stored());
+    fs::write(lab.mount("skarv").join("hull.3mf"), &next).unwrap();
+    eventually("the patch to be stored", || stored() > before + next.len() as u64 + 30 * KB);
+    let bytes = cost(&lab, "skarv", || lab.heal("skarv").unwrap());
+    assert!(bytes < plain_bytes / 2, "{bytes} bytes, and {plain_bytes} for the first version");
 }
 
 #[test]

@@ -6,19 +6,24 @@ use std::io::{self, Read, Write};
 use std::thread::{self, Scope};
 
 use hawser_content::{Pin, Purpose, Saved, Store};
-use hawser_expand::{self as expand, Kept};
+use hawser_expand::{self as expand, Kept, Streams};
 use hawser_model::{Content, codec};
 
 use super::Offer;
 use super::difference::{Differ, Patcher, SPANS, read_field, write_field};
 use super::stream::{Pieces, Sink};
 
-/// zstd's levels, each with the bytes of a form that it gets through in a second. See `journal/patches.md`.
-const LEVELS: [(i32, f64); 3] = [(19, 2.5e6), (17, 4e6), (7, 35e6)];
+/// zstd's levels. The hard ones go with the bytes of a form that they get through in a second, and save about
+/// this share over the usual one. See `journal/patches.md`.
+const HARD_LEVELS: [(i32, f64); 2] = [(19, 2.5e6), (17, 4e6)];
+const HARD_GAIN: f64 = 0.15;
+const USUAL_LEVEL: i32 = 7;
 const QUICKEST_LEVEL: i32 = 3;
 
-/// A longer form is made twice rather than kept: only its end tells which streams stay packed.
-const MAX_HELD_FORM_BYTES: usize = 64 << 20;
+/// The most that a patch may be of what plain blobs would cost.
+const WORTH_SENDING: f64 = 0.97;
+
+const MAX_HELD_BYTES: usize = 128 << 20;
 const USUAL_EXPANSION: u64 = 6;
 const MAX_KEPT_BYTES: usize = 8 << 20;
 
@@ -57,7 +62,8 @@ pub struct Terms {
 }
 
 pub fn is_expandable(store: &Store, content: Content) -> bool {
-    store.read(content, 0, expand::HEAD_BYTES).is_ok_and(|head| expand::may_gain(&head))
+    let head = store.read(content, 0, expand::HEAD_BYTES);
+    head.is_ok_and(|head| hawser_contain::catch(|| expand::may_gain(&head)) == Some(true))
 }
 
 /// Stores a patch, unless plain blobs would do about as well.
@@ -69,9 +75,12 @@ pub fn make(
     let _pins = (store.pin(content), base.map(|base| store.pin(base)));
     let unshared = store.blobs_beyond(content, base, MAX_LISTED_BLOBS).map_err(io::Error::other)?;
     let plain_at = |level| {
-        let most = unshared.as_ref().map_or(u64::MAX, |blobs| (blobs.len() as u64 + 1) * CHUNK_BYTES);
-        plain_bytes(store, Pair { content, base: base.filter(|_| terms.is_hinted) }, level)
-            .map(|it| it.min(most))
+        let (old, mut new) =
+            (Pieces::of(store, base.filter(|_| terms.is_hinted)), Pieces::of(store, Some(content)));
+        let bytes = count(|out| differ(old, level, out, |differ| io::copy(&mut new, differ).map(drop)))?;
+        io::Result::Ok(
+            unshared.as_ref().map_or(bytes, |blobs| bytes.min((blobs.len() as u64 + 1) * CHUNK_BYTES)),
+        )
     };
     let mut plain_bytes = plain_at(QUICKEST_LEVEL)?;
     let plain_seconds = plain_bytes as f64 / terms.rate;
@@ -80,74 +89,100 @@ pub fn make(
     {
         return Ok(None);
     }
-    let Some((Saved { content: patch, pin, .. }, level)) =
-        store_patch(store, pair, terms.slack + plain_seconds / 6.0, terms.level)?
-    else {
-        return Ok(None);
+
+    let form = Form::of(store, pair)?;
+    let level_for = |patch_bytes: u64| {
+        let seconds = terms.slack + HARD_GAIN * patch_bytes as f64 / terms.rate;
+        let fits = |&(level, speed): &(i32, f64)| {
+            terms.level.map_or(form.bytes as f64 / speed <= seconds, |it| it == level)
+        };
+        HARD_LEVELS.into_iter().find(fits).map_or(USUAL_LEVEL, |(level, _)| level)
     };
+    let mut level = level_for(if form.held.is_some() { plain_bytes } else { 0 });
+    if level > USUAL_LEVEL && form.held.is_some() {
+        let trial_bytes = count(|out| form.write_patch(USUAL_LEVEL, out))?;
+        if trial_bytes as f64 * (1.0 - HARD_GAIN) > plain_bytes as f64 * WORTH_SENDING {
+            return Ok(None);
+        }
+        level = level_for(trial_bytes);
+    }
+    let Saved { content: patch, pin, .. } = write_to(store, |out| form.write_patch(level, out))?;
+
     // A link compresses harder than the first estimate did.
-    if patch.size > plain_bytes / 2 && level > QUICKEST_LEVEL && plain_bytes < content.size / 10 * 9 {
+    if patch.size > plain_bytes / 2 && plain_bytes < content.size / 10 * 9 {
         plain_bytes = plain_at(level)?;
     }
     tracing::debug!(?content, ?base, plain_bytes, patch_bytes = patch.size, level, "made a patch");
     let (unshared, count) =
         (unshared.unwrap_or_default(), MAX_SAMPLES.min(patch.size / PATCH_BYTES_PER_SAMPLE) as usize);
     let samples = (0..count).filter_map(|n| unshared.get(n * unshared.len() / count)).copied().collect();
-    Ok((patch.size < plain_bytes / 100 * 97)
-        .then_some((Offer { patch, base, level, plain_bytes, samples }, pin)))
+    let is_worth_it = (patch.size as f64) < plain_bytes as f64 * WORTH_SENDING;
+    Ok(is_worth_it.then_some((Offer { patch, base, level, plain_bytes, samples }, pin)))
 }
 
-fn plain_bytes(store: &Store, Pair { content, base }: Pair, level: i32) -> io::Result<u64> {
+/// The expanded form of a pair's content, which can be gone through several times.
+struct Form<'a> {
+    store: &'a Store,
+    pair: Pair,
+    streams: Streams,
+    kept: Kept,
+    bytes: u64,
+    /// Lightly compressed. Without it, the file is expanded again.
+    held: Option<Vec<u8>>,
+}
+
+impl<'a> Form<'a> {
+    fn of(store: &'a Store, pair @ Pair { content, base }: Pair) -> io::Result<Self> {
+        let streams = base.map(|_| expand::list(Pieces::of(store, base))).transpose()?.unwrap_or_default();
+        let bytes = content.size.saturating_mul(USUAL_EXPANSION);
+        let form = Self { store, pair, streams, kept: Kept::default(), bytes, held: None };
+        // Only the end of the form tells which of a base's streams stay packed.
+        if base.is_none() && content.size > MAX_HELD_BYTES as u64 {
+            return Ok(form);
+        }
+        let mut held = Some(Vec::new());
+        let hold = Sink(|bytes: &[u8]| {
+            held.take_if(|held| held.len() + bytes.len() > MAX_HELD_BYTES);
+            held.iter_mut().for_each(|held| held.extend_from_slice(bytes));
+            Ok(())
+        });
+        let mut holder = zstd::Encoder::new(hold, 1)?;
+        let expanded = expand::expand(Pieces::of(store, Some(content)), &form.streams, &mut holder)?;
+        holder.finish()?;
+        Ok(Self { kept: expanded.kept, bytes: expanded.form_bytes, held, ..form })
+    }
+
+    fn write_patch(&self, level: i32, mut out: &mut dyn Write) -> io::Result<()> {
+        let Self { store, pair: Pair { content, base }, streams, kept, held, .. } = self;
+        write_field(&mut out, &codec::encode(kept))?;
+        thread::scope(|scope| {
+            differ(base_form(scope, store, *base, kept)?, level, out, |differ| match held {
+                Some(held) => zstd::stream::copy_decode(held.as_slice(), differ),
+                None => expand::expand(Pieces::of(store, Some(*content)), streams, differ).map(drop),
+            })
+        })
+    }
+}
+
+/// Writes to `out` how what `write` writes differs from `old`.
+fn differ(
+    old: Pieces,
+    level: i32,
+    out: &mut dyn Write,
+    write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> io::Result<()> {
+    let mut differ = Differ::new(old, level, SPANS, out);
+    write(&mut differ)?;
+    differ.finish().map(drop)
+}
+
+fn count(write: impl FnOnce(&mut dyn Write) -> io::Result<()>) -> io::Result<u64> {
     let mut count = 0;
-    let counter = Sink(|bytes: &[u8]| {
+    write(&mut Sink(|bytes: &[u8]| {
         count += bytes.len() as u64;
         Ok(())
-    });
-    let mut differ = Differ::new(Pieces::of(store, base), level, SPANS, counter);
-    io::copy(&mut Pieces::of(store, Some(content)), &mut differ)?;
-    differ.finish()?;
+    }))?;
     Ok(count)
-}
-
-/// Compresses as hard as fits in `seconds`, unless told, and says how hard. `None` if nothing in the file expands.
-fn store_patch(
-    store: &Store,
-    Pair { content, base }: Pair,
-    seconds: f64,
-    level: Option<i32>,
-) -> io::Result<Option<(Saved, i32)>> {
-    let streams = base.map(|_| expand::list(Pieces::of(store, base))).transpose()?.unwrap_or_default();
-    let write_form = |out: &mut dyn Write| expand::expand(Pieces::of(store, Some(content)), &streams, out);
-    let (mut form, mut kept, mut form_bytes) =
-        (None, Kept::default(), content.size.saturating_mul(USUAL_EXPANSION));
-    if base.is_some() || form_bytes < MAX_HELD_FORM_BYTES as u64 {
-        form = Some(Vec::new());
-        let expanded = write_form(&mut Sink(|bytes: &[u8]| {
-            form.take_if(|form| form.len() + bytes.len() > MAX_HELD_FORM_BYTES);
-            form.iter_mut().for_each(|form| form.extend_from_slice(bytes));
-            Ok(())
-        }))?;
-        if expanded.opened_bytes == 0 && base.is_none() {
-            return Ok(None);
-        }
-        (kept, form_bytes) = (expanded.kept, expanded.form_bytes);
-    }
-    let fitting = LEVELS
-        .into_iter()
-        .find(|&(this, speed)| level.map_or(form_bytes as f64 / speed <= seconds, |it| it == this));
-    let level = fitting.map_or(QUICKEST_LEVEL, |(level, _)| level);
-    let saved = write_to(store, |mut out| {
-        write_field(&mut out, &codec::encode(&kept))?;
-        thread::scope(|scope| {
-            let mut differ = Differ::new(base_form(scope, store, base, &kept)?, level, SPANS, out);
-            match form {
-                Some(form) => differ.write_all(&form)?,
-                None => drop(write_form(&mut differ)?),
-            }
-            differ.finish().map(drop)
-        })
-    })?;
-    Ok(Some((saved, level)))
 }
 
 /// Stores `content`, given that the patch and its base are here.
@@ -190,4 +225,75 @@ fn write_to(store: &Store, write: impl FnOnce(&mut dyn Write) -> io::Result<()>)
     let mut writer = store.writer(Purpose::Incoming);
     write(&mut Sink(|bytes: &[u8]| writer.write(bytes).map_err(io::Error::other)))?;
     writer.finish().map_err(io::Error::other)
+}
+
+#[cfg(test)]
+pub mod tests {
+    use flate2::write::GzEncoder;
+
+    use super::*;
+    use crate::fetch::tests::world::noise;
+
+    const TERMS: Terms = Terms { rate: 250_000.0, slack: 0.0, is_hinted: true, level: None };
+
+    pub fn gzip(store: &Store, text: &[u8]) -> Content {
+        let mut packer = GzEncoder::new(Vec::new(), flate2::Compression::default());
+        packer.write_all(text).unwrap();
+        store.save(&packer.finish().unwrap()).unwrap().content
+    }
+
+    pub fn text(seed: u64) -> Vec<u8> {
+        noise(seed, 30_000).into_iter().flat_map(|byte| format!("part {byte},").into_bytes()).collect()
+    }
+
+    fn store() -> (tempfile::TempDir, Store) {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Default::default()).unwrap();
+        (dir, store)
+    }
+
+    #[test]
+    fn only_the_right_patch_on_the_right_base_makes_the_file() {
+        let ((_here, sender), (_there, receiver)) = (store(), store());
+        let (base, other) = (gzip(&receiver, &text(1)), gzip(&receiver, &text(2)));
+        let pair = Pair { content: gzip(&sender, &text(1)[9..]), base: Some(gzip(&sender, &text(1))) };
+        let (offer, _pin) = make(&sender, pair, TERMS).unwrap().unwrap();
+        assert!(offer.patch.size < base.size / 4, "{offer:?}");
+        let sound = sender.read(offer.patch, 0, usize::MAX).unwrap();
+        let makes_it = |bytes: &[u8], base| {
+            let offer = Offer { patch: receiver.save(bytes).unwrap().content, base, ..offer.clone() };
+            let is_made = rebuild(&receiver, pair.content, &offer).is_ok();
+            assert_eq!(receiver.holds(pair.content).unwrap(), is_made);
+            is_made
+        };
+        assert!(!makes_it(&sound, Some(other)) && !makes_it(&sound, None));
+        for length in (0..sound.len()).step_by(sound.len() / 20) {
+            assert!(!makes_it(&sound[..length], Some(base)));
+            assert!(!makes_it(&[&sound[..length], &noise(3, 40), &sound[length..]].concat(), Some(base)));
+        }
+        assert!(makes_it(&sound, Some(base)));
+    }
+
+    #[test]
+    fn a_patch_that_gains_nothing_is_not_offered() {
+        let (_dir, store) = store();
+        let (packed_noise, base) = (gzip(&store, &noise(1, 200_000)), gzip(&store, &text(1)));
+        let touched =
+            store.save(&[store.read(base, 0, usize::MAX).unwrap(), vec![1]].concat()).unwrap().content;
+        for pair in [Pair { content: packed_noise, base: None }, Pair { content: touched, base: Some(base) }]
+        {
+            assert!(make(&store, pair, TERMS).unwrap().is_none());
+        }
+    }
+
+    #[test]
+    fn a_patch_that_is_made_again_at_its_level_is_the_same() {
+        let (_dir, store) = store();
+        let pair =
+            Pair { content: gzip(&store, &[text(2), text(1)].concat()), base: Some(gzip(&store, &text(1))) };
+        let made = |slack, level| make(&store, pair, Terms { slack, level, ..TERMS }).unwrap().unwrap().0;
+        let (quick, hard) = (made(0.0, None), made(100.0, None));
+        assert!(hard.patch.size < quick.patch.size);
+        assert_eq!([made(100.0, Some(quick.level)), made(0.0, Some(hard.level))], [quick, hard]);
+    }
 }

@@ -3,6 +3,7 @@
 //! The desk reckons how many bytes it has given the link to carry. While that is many, patches are compressed
 //! hard. While it is few they are made quickly, and what an idle link could have carried goes as plain blobs.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -17,6 +18,14 @@ use crate::fetch::queue::{Pending, Search};
 
 /// A link that carries this much for each thread that could be at work gains nothing by waiting.
 const BYTES_PER_THREAD_SECOND: f64 = 1.5e6;
+
+/// The share of a file that a patch is hoped to save, with a base and without.
+const GAIN_WITH_BASE: f64 = 0.7;
+const GAIN_ALONE: f64 = 0.4;
+
+/// How many chunks of new files are remembered, in all and of each.
+const MAX_CHUNKS: usize = 1 << 16;
+const MAX_CHUNKS_OF_A_FILE: usize = 1 << 14;
 
 /// What a patch is expected to weigh while it is being made: a part of its file, and no more than is soon done.
 const FILE_BYTES_PER_PATCH_BYTE: u64 = 3;
@@ -38,6 +47,8 @@ pub struct Desk {
     /// For how long it has been kept busy by other files.
     crowded_seconds: f64,
     stepped_at: Instant,
+    /// The new file in which each chunk was last met.
+    chunks: HashMap<FileTag, Content>,
 }
 
 struct Waiting {
@@ -55,6 +66,7 @@ impl Desk {
             owed_bytes: 0.0,
             crowded_seconds: 0.0,
             stepped_at: Instant::now(),
+            chunks: HashMap::new(),
         }
     }
 
@@ -114,14 +126,33 @@ impl Desk {
     }
 
     /// What patch is wanted, unless there is no point in one.
-    fn pair_for(&self, pending: &Pending, link: LinkState) -> Option<(Pair, bool)> {
+    fn pair_for(&mut self, pending: &Pending, link: LinkState) -> Option<(Pair, bool)> {
         let (wish, store) = (pending.ask.wish.as_ref()?, &self.workshop.store);
         let content = Content { id: ContentId(pending.ask.id.0), size: wish.size };
         let is_slow = link.rate < BYTES_PER_THREAD_SECOND * self.workshop.threads() as f64;
-        (is_slow && wish.version == VERSION && is_expandable(store, content)).then(|| {
+        let pair = (is_slow && wish.version == VERSION && is_expandable(store, content)).then(|| {
             let base = wish.base.filter(|&base| store.holds(base).unwrap_or(false));
-            (Pair { content, base }, wish.is_guess)
-        })
+            Pair { content, base }
+        })?;
+        let twin = wish.is_guess.then(|| self.twin_of(content)).flatten();
+        Some((Pair { base: twin.or(pair.base), ..pair }, wish.is_guess && twin.is_none()))
+    }
+
+    /// An earlier new file with a good part of the same chunks. As plain blobs, those would cross only once.
+    fn twin_of(&mut self, content: Content) -> Option<Content> {
+        let blobs = self.workshop.store.blobs(content, MAX_CHUNKS_OF_A_FILE).ok()??;
+        if self.chunks.len() > MAX_CHUNKS {
+            self.chunks.clear();
+        }
+        let mut shared = HashMap::<Content, usize>::new();
+        for &id in &blobs {
+            self.chunks
+                .insert(id.into(), content)
+                .into_iter()
+                .for_each(|other| *shared.entry(other).or_default() += 1);
+        }
+        let twins = shared.into_iter().filter(|&(other, count)| other != content && count > blobs.len() / 8);
+        twins.max_by_key(|&(other, count)| (count, other)).map(|(other, _)| other)
     }
 
     /// The answer, once there is one.
@@ -136,8 +167,9 @@ impl Desk {
             Stock::Making => None,
             Stock::Absent => {
                 let slack = self.owed_bytes.max(0.0) / link.rate + self.crowded_seconds;
-                let size = pair.content.size;
-                if size as f64 / (BYTES_PER_THREAD_SECOND * threads as f64) > slack + size as f64 / link.rate
+                let (size, gain) = (pair.content.size, pair.base.map_or(GAIN_ALONE, |_| GAIN_WITH_BASE));
+                if size as f64 / (BYTES_PER_THREAD_SECOND * threads as f64)
+                    > slack + gain * size as f64 / link.rate
                 {
                     return Some(None);
                 }
@@ -162,4 +194,63 @@ impl Desk {
 fn answered(mut pending: Pending, offer: Option<Offer>) -> Pending {
     pending.ask.wish = None;
     Pending { search: offer.map_or(Search::Waited, |offer| Search::Offered(offer.into())), ..pending }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use hawser_content::Store;
+
+    use super::super::Wish;
+    use super::super::craft::tests::{gzip, text};
+    use super::*;
+    use crate::fetch::message::{Approach, Ask};
+    use crate::fetch::queue::AskQueue;
+
+    /// What a new desk answers to wishes for these files.
+    fn offers(workshop: &Arc<Workshop>, rate: f64, files: &[Content], wish: Wish) -> Vec<Option<Offer>> {
+        let ask = |&content: &Content| {
+            let wish = Some(Box::new(Wish { size: content.size, ..wish }));
+            Ask { id: content.into(), part_of: None, hint: None, approach: Approach::Insisting, wish }
+        };
+        let (mut queue, mut desk) = (AskQueue::default(), Desk::new(Arc::clone(workshop)));
+        queue.push(Duration::ZERO, Class::Medium, files.iter().map(ask).collect()).unwrap();
+        let link = LinkState { rate, is_busy: true };
+        let mut ready = desk.step(std::iter::from_fn(|| queue.pop(Class::Medium.way())).collect(), link);
+        while !desk.is_empty() {
+            std::thread::sleep(Duration::from_millis(5));
+            ready.extend(desk.step(Vec::new(), link));
+        }
+        ready.sort_by_key(|pending| pending.ticket.0);
+        ready
+            .into_iter()
+            .map(|it| if let Search::Offered(offer) = it.search { Some(*offer) } else { None })
+            .collect()
+    }
+
+    #[test]
+    fn a_patch_is_made_once_and_only_for_a_slow_link_and_this_version() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Default::default()).unwrap();
+        let (workshop, files) = (Workshop::new(store.clone()), [gzip(&store, &text(1)[9..])]);
+        let base = Some(gzip(&store, &text(1)));
+        let wish = Wish { version: VERSION, size: 0, base, is_guess: false, level: None };
+        assert_eq!(offers(&workshop, 1e8, &files, wish), [None]);
+        assert_eq!(offers(&workshop, 1e5, &files, Wish { version: (0, 0), ..wish }), [None]);
+        let first = offers(&workshop, 1e5, &files, Wish { level: Some(7), ..wish });
+        assert_eq!(first[0].as_ref().map(|offer| (offer.base, offer.level)), Some((base, 7)));
+        assert_eq!(offers(&workshop, 1e5, &files, Wish { level: Some(19), ..wish }), first);
+    }
+
+    #[test]
+    fn new_files_that_share_chunks_do_not_cost_them_twice() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Default::default()).unwrap();
+        let shared = Vec::from_iter((1..12).flat_map(text));
+        let files = [20, 21].map(|seed| gzip(&store, &[shared.clone(), text(seed)].concat()));
+        let wish = Wish { version: VERSION, size: 0, base: None, is_guess: true, level: None };
+        let second = offers(&Workshop::new(store), 1e5, &files, wish).remove(1).unwrap();
+        assert!(second.base == Some(files[0]) && second.patch.size < files[1].size / 4, "{second:?}");
+    }
 }

@@ -36,7 +36,7 @@ impl<'a> Pieces<'a> {
         std::thread::Builder::new().spawn_scoped(scope, move || {
             let send = |bytes: &[u8]| sender.send(Ok(bytes.to_vec())).map_err(io::Error::other);
             let mut out = io::BufWriter::with_capacity(PIECE_BYTES, Sink(send));
-            if let Err(error) = write(&mut out).and_then(|()| out.flush()) {
+            if let Err(error) = contained(|| write(&mut out)).and_then(|()| out.flush()) {
                 let _ = sender.send(Err(error));
             }
         })?;
@@ -64,6 +64,11 @@ impl Read for Pieces<'_> {
         self.fill_buf()?;
         self.current.read(buffer)
     }
+}
+
+/// A panic costs one file's patch, and not the node.
+pub fn contained<T>(work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    hawser_contain::catch(work).unwrap_or_else(|| Err(io::Error::other("it met a bug")))
 }
 
 /// Gives all that is written to a function.

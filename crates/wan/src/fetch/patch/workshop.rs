@@ -4,8 +4,6 @@
 //! it, until it has lain unused or the disk gets tight.
 
 use std::collections::HashMap;
-use std::io;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,11 +14,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
 use super::Offer;
 use super::craft::{self, Pair, Terms};
+use super::stream::contained;
 
 /// Each takes some 100 MB while it compresses hard.
 const MAX_THREADS: usize = 8;
 
-/// A file of this size takes up to 500 MB, and a long time.
+/// A file of this size takes up to 700 MB, and a long time.
 const LARGE_BYTES: u64 = 16 << 20;
 
 /// How long an unused patch is kept, and besides as long as a poor link would take over it.
@@ -81,7 +80,7 @@ struct Benches {
 impl Benches {
     fn new(threads: usize) -> Self {
         let [pressing, usual, large] =
-            [4, threads, threads.div_ceil(4)].map(|count| Semaphore::new(count).into());
+            [4, threads, threads.div_ceil(2)].map(|count| Semaphore::new(count).into());
         Self { pressing, usual, large }
     }
 
@@ -226,8 +225,4 @@ fn work(bench: OwnedSemaphorePermit, haste: Haste, task: impl FnOnce(OwnedSemaph
     if spawned.is_err() {
         tokio::task::spawn_blocking(spare);
     }
-}
-
-fn contained<T>(work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| Err(io::Error::other("it met a bug")))
 }

@@ -16,8 +16,11 @@ use crate::fetch::patch::{self, Offer, Rebuild, Wish};
 /// How many offers may come to nothing before a job does without.
 const MAX_FAILURES: u8 = 3;
 
-/// How many files that were lately wished for are remembered, as bases for new ones beside them.
+/// How many files that were lately wished for are remembered, as bases for new ones that follow.
 const MAX_RECENT: usize = 256;
+
+/// How many of those may wait for one another in a row. They are rebuilt one at a time.
+const MAX_CHAIN: u8 = 4;
 
 #[derive(Default)]
 pub struct Detour {
@@ -39,7 +42,8 @@ struct Taken {
 
 #[derive(Default)]
 pub(super) struct Patching {
-    recent: VecDeque<(Place, Content)>,
+    /// Each with the length of the chain that it ends.
+    recent: VecDeque<(Place, Content, u8)>,
     /// Jobs whose patch was here before its base.
     to_review: BTreeSet<Key>,
 }
@@ -105,18 +109,24 @@ impl Puller {
             _ => {
                 let place = place.as_ref().filter(|place| patch::has_expandable_name(&place.name))?;
                 let held = wants.relatives(wanted.seen).into_iter().find(|it| self.holds(it.content));
-                let beside = self.patching.recent.iter().filter(|(other, content)| {
-                    other.parent == place.parent && self.comes_first(*content, &self.jobs[&key])
+                let job = &self.jobs[&key];
+                let recent = self.patching.recent.iter();
+                let ahead = recent
+                    .filter(|(_, content, chain)| *chain < MAX_CHAIN && self.comes_first(*content, job));
+                let coming = ahead.filter_map(|(other, content, _)| {
+                    Some((
+                        (hawser_tree::kinship(&place.name, &other.name)?, other.parent == place.parent),
+                        *content,
+                    ))
                 });
-                let coming = beside.filter_map(|(other, content)| {
-                    Some((hawser_tree::kinship(&place.name, &other.name)?, *content))
-                });
-                let all = coming.chain(held.map(|it| (it.kinship, it.content)));
+                let all = coming.chain(held.map(|it| ((it.kinship, true), it.content)));
                 let best = all.filter(|(_, it)| *it != wanted.content).max_by_key(|(kinship, _)| *kinship);
                 wish(best.map(|(_, content)| content), true)
             }
         };
-        self.patching.recent.extend(place.map(|place| (place, wanted.content)));
+        let before = self.patching.recent.iter().rfind(|(_, content, _)| Some(*content) == wish.base);
+        let chain = before.map_or(0, |(.., chain)| chain.saturating_add(1));
+        self.patching.recent.extend(place.map(|place| (place, wanted.content, chain)));
         self.patching.recent.drain(..self.patching.recent.len().saturating_sub(MAX_RECENT));
         Some(wish)
     }
