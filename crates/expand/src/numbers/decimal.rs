@@ -23,7 +23,7 @@ pub fn is_table(head: &[u8]) -> bool {
     let count = |bytes: &[u8]| body.iter().filter(|byte| bytes.contains(byte)).count();
     head.len() == crate::HEAD_BYTES
         && count(b"0123456789") > body.len() / 3
-        && count(b"0123456789.+-eE,;:/ \t\r\n") > body.len() * 19 / 20
+        && count(b"0123456789.+-eE,;:/ \t\r\n") > body.len() * 4 / 5
 }
 
 #[derive(Clone, Copy)]

@@ -150,7 +150,7 @@ fn track(points: usize) -> impl Iterator<Item = [i32; 3]> {
 
 pub fn xyz(points: usize) -> Vec<u8> {
     let lines = track(points).map(|point| point.map(|value| f64::from(value) / 1000.0));
-    let lines = lines.map(|[east, north, depth]| format!("{east:.3} {north}, {depth:?}\r\n"));
+    let lines = lines.map(|[east, north, depth]| format!("{east:.3} {north}, {depth:?} LINE\r\n"));
     ["Øst, nord, dybde -0.0 007 1e-5 12345678901234567890\n".to_owned(), lines.collect()]
         .concat()
         .into_bytes()
