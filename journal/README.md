@@ -48,6 +48,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Names, and paths that are narrow, rationed or long](bad-networks.md)
 - [The log on the wire](log-on-the-wire.md)
 - [Sending only what changed](deltas.md)
+- [Seeing through compressed formats](expanding.md)
 - [Which bytes go first, and by which way](content-order-and-relaying.md)
 - [Where a catch-up's bytes go](catch-up-bytes.md)
 
