@@ -67,10 +67,10 @@ The figures from here on are from the tuning files, at zstd 9 on both sides. Eac
 | **zlib, then our matcher** | 0.25, 6.5 | 0.30, 3.4 | 0.49, 3.3 | 0.40, 3.3 | 0.59, 1.9 | 0.38, 1.8 |
 
 - Stock zlib fails on Revit and Office. Their streams have extra empty blocks, and Office searches with settings that zlib does not offer.
-- We meant to use `preflate-rs`. It took 80 to 99% of the time, at about 5 MB of text a second. It refused 22% of the PNG bytes. On a long stream in pieces it lost its way
+- We meant to use `preflate-rs`. On SolidWorks, Revit and Office it took about 90% or more of the time spent on deflate, at about 5 MB of text a second. It refused 22% of the PNG bytes. On a long stream in pieces it lost its way
   in the second, and printed to standard output. With it went the only LGPL crate.
-- Our matcher is one search with ten parameters. Climbing over them on real streams found the habits of Excel, Word, PowerPoint and Windows' PNG. That cut xlsx's corrections
-  from 51 KB to 12, pptx's from 150 to 28, and SolidWorks' from 251 to 15. Huffman headers are predicted as well, and stored where that fails.
+- Our matcher is one search with ten parameters. Climbing over them on real streams found the habits of Excel, Word, PowerPoint and Windows' PNG. That cut the corrections
+  to a quarter for xlsx, a fifth for pptx, and a sixteenth for SolidWorks. Huffman headers are predicted as well, and stored where that fails.
 - Stock zlib stays because its one pass is also the check. It saves no bytes.
 - For an unknown writer, corrections reached 32% of the stream. Such a stream stays packed if there is no old version.
 
