@@ -33,7 +33,7 @@ pub use delivery::Delivery;
 pub use join::{ask_any_to_join, ask_to_join};
 pub use link::{
     FAR_AWAY, Lane, LaneReceiver, LaneSender, Link, LinkClosed, Links, MAX_MESSAGE_BYTES, Route, Slot,
-    Trouble,
+    Traffic, Trouble,
 };
 pub use names::{Names, Remembered};
 pub use unproven::Unproven;

@@ -4,6 +4,7 @@
 //! keeps nothing that matters: a successor works out from the site's state where to carry on.
 
 mod fetch;
+mod hubs;
 mod links;
 mod log;
 mod wait;
@@ -329,4 +330,6 @@ enum LinkError {
     Refused(hawser_replica::Refusal),
     #[error("those nodes are from before the site was rebuilt, recovered or reset, or before it had others")]
     Superseded,
+    #[error("it runs another release of Hawser; all sites must run the same")]
+    OtherRelease,
 }

@@ -130,12 +130,33 @@ fn charge(message: &Bytes) -> u32 {
     (message.len().min(MAX_MESSAGE_BYTES) + 64) as u32
 }
 
+/// For how long, in all, some lane has had a fragment waiting for the link.
+#[derive(Default)]
+pub(super) struct Backlog {
+    waits: [bool; LANES],
+    since: Option<Instant>,
+    earlier: Duration,
+}
+
+impl Backlog {
+    pub(super) fn total(&self) -> Duration {
+        self.earlier + self.since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    fn note(&mut self, lane: usize, waits: bool) {
+        (self.earlier, self.waits[lane]) = (self.total(), waits);
+        self.since = self.waits.contains(&true).then(Instant::now);
+    }
+}
+
 /// The state that one link's tasks share.
 pub(super) struct Carrier {
     pub(super) path: Option<Path>,
     /// With the count of signs of life that it has been told of.
     pulse: Mutex<(Pulse, u64)>,
-    /// Bytes of messages received, since the keeper last looked.
+    /// See [`super::Traffic`].
+    pub(super) sent: AtomicU64,
+    pub(super) backlog: Mutex<Backlog>,
     pub(super) received: AtomicU64,
     has_received: AtomicBool,
     first_round_trip: Duration,
@@ -160,6 +181,8 @@ impl Carrier {
         let carrier = Arc::new(Self {
             path,
             pulse: (Pulse::new(now, dialled_here), 0).into(),
+            sent: 0.into(),
+            backlog: Mutex::default(),
             received: 0.into(),
             has_received: false.into(),
             first_round_trip: round_trip,
@@ -259,8 +282,11 @@ impl Carrier {
                     let most =
                         self.path.as_ref().map_or(TCP_FRAGMENT_BYTES, |path| path.governor.fragment_bytes());
                     let bytes = message.split_to(message.len().min(most));
-                    let last = message.is_empty();
+                    let (last, length) = (message.is_empty(), bytes.len());
+                    self.backlog.lock().note(lane, true);
                     fragments.send(Frame::Fragment { lane, last, bytes }).await.map_err(closed)?;
+                    self.sent.fetch_add(length as u64, Relaxed);
+                    self.backlog.lock().note(lane, false);
                     if last {
                         break;
                     }

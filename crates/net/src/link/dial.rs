@@ -223,13 +223,14 @@ impl Keeper {
         self.clone().adopt(site, self.identity.me.site, wire)
     }
 
-    /// How often to try `site`, or `None` if its link is well.
+    /// How often to try `site`, or `None` if its link is well or needless.
     ///
     /// Every attempt is paid for, and a vessel behind a NAT never answers one. So the site that is cut
     /// off does the frequent dialling, which is free while its link is down, and the others lose interest.
     fn pause_between_attempts(&self, site: SiteId, refused_since: Option<Instant>) -> Option<Duration> {
         let peers = self.peers.lock();
-        let peer = peers.get(&site).filter(|peer| peer.health() != Health::Well)?;
+        let peer =
+            peers.get(&site).filter(|peer| peer.health() != Health::Well && peer.needless_since.is_none())?;
         let alone = peers.values().all(|peer| peer.health() != Health::Well);
         let for_absence = match peer.spared {
             _ if alone || peer.vital => Duration::ZERO,

@@ -1,6 +1,6 @@
 //! Holds one link to each site, whichever end opened it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::cap::{self, Demand, Throttle};
 use super::carry::{Carrier, Frame, Wire};
-use super::peer::{Held, PeerState, Trouble};
+use super::peer::{Held, PeerState, Traffic, Trouble};
 use super::pulse::{self, Health};
 use super::stall::Flow;
 use super::thrift::Thrift;
@@ -147,6 +147,33 @@ impl Links {
         self.keeper.thrift.lock().is_busy = is_busy;
     }
 
+    /// Says which sites are in touch by another way. They are not dialled, and count as [spared](Self::spared).
+    /// A link that has been needless for `close_after` is given up.
+    pub fn set_needless(&self, sites: &BTreeSet<SiteId>, close_after: Option<Duration>) {
+        let now = Instant::now();
+        for (site, peer) in self.keeper.peers.lock().iter_mut() {
+            if !sites.contains(site) {
+                peer.spared &= peer.needless_since.take().is_none();
+                continue;
+            }
+            let since = *peer.needless_since.get_or_insert(now);
+            (peer.spared, peer.last_well) = (true, now);
+            if let Some(held) = peer
+                .link
+                .as_ref()
+                .filter(|held| close_after.is_some_and(|after| now >= since.max(held.since) + after))
+            {
+                held.closed.cancel();
+            }
+        }
+    }
+
+    /// For each site that has a link.
+    pub fn traffic(&self) -> BTreeMap<SiteId, Traffic> {
+        let peers = self.keeper.peers.lock();
+        peers.iter().filter_map(|(site, peer)| Some((*site, peer.link.as_ref()?.traffic()))).collect()
+    }
+
     /// Says of which sites two copies are running. Each then keeps the link for a while, or one would get nothing through.
     pub fn set_taking_turns(&self, sites: &[SiteId]) {
         self.keeper.peers.lock().iter_mut().for_each(|(site, peer)| peer.takes_turns = sites.contains(site));
@@ -228,6 +255,7 @@ impl Keeper {
             since,
             closed: closed.clone(),
             allowed: None,
+            counted: 0,
         });
         self.cap.inspect(|cap| held.allow(cap.get()));
         drop(peers);
@@ -275,12 +303,13 @@ impl Keeper {
 
     fn share_out(&self, cap: u64, period: Duration) {
         let mut peers = self.peers.lock();
-        let demand = |held: &Held| Demand {
-            allowed: held.allowed.unwrap_or(cap),
-            used: (held.carrier.received.swap(0, Relaxed) as f64 / period.as_secs_f64()) as u64,
+        let demand = |held: &mut Held| {
+            let received = held.carrier.received.load(Relaxed);
+            let used = received - std::mem::replace(&mut held.counted, received);
+            Demand { allowed: held.allowed.unwrap_or(cap), used: (used as f64 / period.as_secs_f64()) as u64 }
         };
-        let links: Vec<_> = peers.values_mut().filter_map(|peer| peer.link.as_mut()).collect();
-        let demands: Vec<_> = links.iter().map(|held| demand(held)).collect();
+        let mut links: Vec<_> = peers.values_mut().filter_map(|peer| peer.link.as_mut()).collect();
+        let demands: Vec<_> = links.iter_mut().map(|held| demand(held)).collect();
         let share = cap::fair_share(cap, &demands);
         for (held, Demand { allowed, used }) in links.into_iter().zip(demands) {
             // Telling costs bytes too, so a peer that is sending nothing is left with an old share.

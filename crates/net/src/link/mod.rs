@@ -36,7 +36,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 pub(crate) use carry::Wire;
 pub(crate) use keeper::Keeper;
 pub use keeper::{Links, Route};
-pub use peer::Trouble;
+pub use peer::{Traffic, Trouble};
 pub(crate) use quic::Port;
 pub(crate) use reach::Visits;
 pub(crate) use thrift::answer_knock;

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use hawser_model::SiteId;
@@ -32,6 +33,23 @@ pub struct Trouble {
     pub seconds: u64,
 }
 
+/// What one link has carried since it opened.
+#[derive(Clone, Copy, Debug)]
+pub struct Traffic {
+    /// Tells it from an earlier link to the same site.
+    pub opened: Instant,
+    /// Of messages, without headers or repeats.
+    pub sent_bytes: u64,
+    /// Likewise.
+    pub received_bytes: u64,
+    /// For how long something has been waiting for it.
+    pub backed_up: Duration,
+    /// At present.
+    pub round_trip: Duration,
+    /// No answer is overdue.
+    pub is_well: bool,
+}
+
 pub(super) struct PeerState {
     pub(super) link: Option<Held>,
     /// What was known of the path when a link was last well.
@@ -39,6 +57,8 @@ pub(super) struct PeerState {
     pub(super) round_trip: Duration,
     /// It was last reached with a knock, and neither end needed a link.
     pub(super) spared: bool,
+    /// Since when it has been in touch by another way. See [`super::Links::set_needless`].
+    pub(super) needless_since: Option<Instant>,
     pub(super) choice: Choice,
     pub(super) last_well: Instant,
     pub(super) short_lives: u32,
@@ -57,6 +77,8 @@ pub(super) struct Held {
     pub(super) closed: CancellationToken,
     /// The share of the cap that the peer has been told.
     pub(super) allowed: Option<u64>,
+    /// How many bytes had been received when the cap was last shared out.
+    pub(super) counted: u64,
 }
 
 impl Default for PeerState {
@@ -66,6 +88,7 @@ impl Default for PeerState {
             pace: None,
             round_trip: Duration::ZERO,
             spared: false,
+            needless_since: None,
             choice: Choice::default(),
             last_well: Instant::now(),
             short_lives: 0,
@@ -92,6 +115,17 @@ impl Held {
 
     pub(super) fn may_yet_be_refused(&self) -> bool {
         self.is_younger_than(SHORT_LIFE)
+    }
+
+    pub(super) fn traffic(&self) -> Traffic {
+        Traffic {
+            opened: self.since,
+            sent_bytes: self.carrier.sent.load(Relaxed),
+            received_bytes: self.carrier.received.load(Relaxed),
+            backed_up: self.carrier.backlog.lock().total(),
+            round_trip: self.carrier.round_trip(),
+            is_well: self.carrier.health() == Health::Well,
+        }
     }
 
     pub(super) fn is_quic(&self) -> bool {

@@ -47,10 +47,6 @@ impl Backlog {
         self.waiting
     }
 
-    pub fn is_waiting(&self, author: SiteId) -> bool {
-        self.lines.get(&author).is_some_and(|line| !line.waiting.is_empty())
-    }
-
     /// Returns whether there was room.
     pub fn push(&mut self, author: SiteId, seen: Seen) -> bool {
         let has_room = self.waiting < MAX_WAITING;
@@ -62,10 +58,9 @@ impl Backlog {
     }
 
     /// The head of the line that has the least on its way, if it may have more.
-    pub fn next(&self, now: Duration, passed_over: &[SiteId]) -> Option<(SiteId, Seen)> {
-        let open = self.lines.iter().filter(|(author, line)| {
+    pub fn next(&self, now: Duration) -> Option<(SiteId, Seen)> {
+        let open = self.lines.iter().filter(|(_, line)| {
             !line.waiting.is_empty()
-                && !passed_over.contains(author)
                 && (line.load_bytes as f64) < LEAST_LOAD_BYTES + LOAD_PER_ARRIVAL * line.arrivals(now)
         });
         open.min_by_key(|(_, line)| line.load_bytes).map(|(&author, line)| (author, line.waiting[0]))

@@ -11,11 +11,12 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
 use super::class::ByClass;
 use super::job::{Key, Wanted};
-use super::message::{Request, Ticket};
+use super::message::{FileTag, Request, Ticket};
 use super::patch::Rebuild;
 use super::puller::{Arrival, Puller, Recalled, Wants};
 use super::queue::Pending;
 use super::rebuild::Outcome;
+use crate::hubs::Plan;
 
 /// How often timers and the store's list of damage are looked at.
 const TICK: Duration = Duration::from_millis(250);
@@ -31,10 +32,12 @@ pub struct LinkId {
 pub enum Input {
     Connected(LinkId, mpsc::UnboundedSender<Output>),
     Disconnected(LinkId),
-    RoundTrip(LinkId, Duration),
+    Plan(Plan),
     Answers(LinkId, Vec<(Ticket, Outcome)>, OwnedSemaphorePermit),
     Coming(LinkId, OwnedSemaphorePermit),
     Unmet(LinkId, Pending),
+    Hurried(LinkId, FileTag, OwnedSemaphorePermit),
+    Cancelled(LinkId, FileTag, OwnedSemaphorePermit),
     News,
     /// How the wants have changed, or `None` if that is not known.
     Changed(Option<Vec<Event>>, OwnedSemaphorePermit),
@@ -49,7 +52,7 @@ pub enum Input {
 /// Something for a link to do.
 pub enum Output {
     Request(Request),
-    Returned(Pending),
+    Returned(Box<Pending>),
 }
 
 pub struct Driver {
@@ -95,7 +98,8 @@ impl Driver {
         }
         let actions = self.puller.poll(now, &view);
         let requests = actions.requests.into_iter().map(|(peer, request)| (peer, Output::Request(request)));
-        let returned = actions.returned.into_iter().map(|(peer, pending)| (peer, Output::Returned(pending)));
+        let returned =
+            actions.returned.into_iter().map(|(peer, pending)| (peer, Output::Returned(pending.into())));
         // A send fails only if its link or this gateway is ending, which undoes the action anyway.
         for (peer, output) in requests.chain(returned) {
             let _ = self.links[&peer].1.send(output);
@@ -112,6 +116,10 @@ impl Driver {
         if actions.poll_again { Duration::ZERO } else { TICK }
     }
 
+    pub fn is_seeking(&self) -> bool {
+        self.puller.is_seeking()
+    }
+
     fn handle(&mut self, now: Duration, input: Input) {
         let puller = &mut self.puller;
         match input {
@@ -120,7 +128,8 @@ impl Driver {
                 puller.handle_connected(link.peer);
             }
             Input::Disconnected(link)
-            | Input::RoundTrip(link, _)
+            | Input::Hurried(link, ..)
+            | Input::Cancelled(link, ..)
             | Input::Answers(link, ..)
             | Input::Coming(link, _)
             | Input::Unmet(link, _)
@@ -129,7 +138,9 @@ impl Driver {
                 self.links.remove(&link.peer);
                 puller.handle_disconnected(link.peer);
             }
-            Input::RoundTrip(link, round_trip) => puller.handle_round_trip(link.peer, round_trip),
+            Input::Plan(plan) => puller.handle_plan(plan),
+            Input::Hurried(link, file, _permit) => puller.handle_hurried(now, link.peer, file),
+            Input::Cancelled(link, file, _permit) => puller.handle_cancelled(link.peer, file),
             Input::Answers(link, answers, _permit) => {
                 for (ticket, outcome) in answers {
                     puller.handle_outcome(now, link.peer, ticket, outcome);
@@ -163,6 +174,10 @@ impl Wants for View {
 
     fn of(&self, object: ObjectId) -> Vec<Wanted> {
         self.tree().sought_of(object).into_iter().map(|want| wanted(self, want)).collect()
+    }
+
+    fn knows(&self, seen: Seen) -> bool {
+        self.tree().content_of(seen).is_some()
     }
 
     fn primary(&self) -> SiteId {

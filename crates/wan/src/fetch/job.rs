@@ -1,6 +1,5 @@
-//! One thing being fetched, and whom to ask for it.
+//! One thing being fetched.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -8,9 +7,9 @@ use hawser_content::{Assembly, BlobId};
 use hawser_model::{Content, Lamport, ObjectId, Seen, SiteId};
 
 use super::class::Class;
-use super::message::{Approach, FileTag};
-use super::peer::Peer;
+use super::message::{FileTag, Relayed};
 use super::puller::Detour;
+use crate::hubs::Rank;
 
 /// A version whose bytes this site lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,11 +82,11 @@ pub struct Job {
 /// Where a job's bytes are being sought.
 #[derive(Default)]
 pub struct Route {
-    pub source: Option<(SiteId, Approach)>,
+    pub source: Option<SiteId>,
+    /// As of when that was chosen.
+    pub rank: Rank,
     /// The peers that have failed it since a blob last arrived.
     pub tried: Vec<SiteId>,
-    /// Who referred it, and to whom.
-    pub referral: Option<(SiteId, Vec<SiteId>)>,
 }
 
 impl Job {
@@ -114,40 +113,16 @@ impl Job {
     }
 
     pub fn source(&self) -> Option<SiteId> {
-        self.route.source.map(|(site, _)| site)
+        self.route.source
     }
 
-    /// Whom to ask next. A referral comes first, unless it is to a site that is much further away,
-    /// and so probably at sea. Then the primary if it has the bytes, the author, and anyone else.
-    pub fn choose_source(
-        &self,
-        peers: &BTreeMap<SiteId, Peer>,
-        primary: SiteId,
-    ) -> Option<(SiteId, Approach)> {
-        let usable = |site: &SiteId| {
-            !self.route.tried.contains(site) && peers.get(site).is_some_and(|peer| !peer.is_silent)
+    /// What to tell its source, unless that is sure to have the bytes already.
+    pub fn relayed(&self, primary: SiteId) -> Option<Relayed> {
+        let is_there = |wanted: &Wanted| {
+            self.route.rank == Rank::FIRST || wanted.stored && self.source() == Some(primary)
         };
-        let round_trip = |site: &SiteId| peers.get(site)?.round_trip;
-        if let Some((referrer, sites)) = &self.route.referral {
-            let nearest =
-                sites.iter().chain([referrer]).filter(|site| usable(site)).filter_map(round_trip).min();
-            let limit = nearest.map_or(Duration::MAX, |nearest| nearest * 2 + Duration::from_millis(50));
-            let near = |site: &SiteId| round_trip(site).is_none_or(|round_trip| round_trip <= limit);
-            if let Some(&site) = sites.iter().rfind(|site| usable(site) && near(site)) {
-                return Some((site, Approach::Referred));
-            }
-        }
-        let (author, stored) =
-            self.wanted.map_or((None, true), |wanted| (Some(wanted.author), wanted.stored));
-        let rank = |&site: &SiteId| {
-            (!(stored && site == primary), Some(site) != author, site != primary, round_trip(&site))
-        };
-        let site = peers.keys().copied().filter(usable).min_by_key(rank)?;
-        // A site that has only part of the file would refer to others who are waiting for the rest.
-        let has_all = Some(site) == author || (stored && site == primary);
-        // A chain goes at its slowest member's pace, which is too much to risk for one copy on shore.
-        let is_worth_it = peers.len() > 2 || peers[&site].is_far();
-        let may_refer = has_all && is_worth_it && self.route.referral.is_none();
-        Some((site, if may_refer { Approach::First } else { Approach::Insisting }))
+        self.wanted
+            .filter(|wanted| !is_there(wanted))
+            .map(|wanted| Relayed { seen: wanted.seen, rank: self.route.rank })
     }
 }

@@ -40,9 +40,6 @@ const MAX_IN_MEMORY: usize = 64;
 /// The least time between two pieces of news.
 const NEWS_PAUSE: Duration = Duration::from_millis(100);
 
-/// The round trip is the least of this many, since one may meet a lost packet.
-const PINGS: usize = 3;
-
 /// How much may go express while the bulk lane stands still. The link always prefers the express
 /// lane, so without a bound a flood of small saves would starve all other content, and the log.
 const MAX_EXPRESS_LEAD_BYTES: usize = 128 << 10;
@@ -75,14 +72,12 @@ struct Link<'a> {
     express_lead_bytes: AtomicUsize,
     /// The peer has been told that something is lacking, and has had no news since.
     lacked: Notify,
-    pinged: Notify,
-    ponged: Notify,
     has_news: Notify,
     errands: mpsc::UnboundedSender<Errand>,
 }
 
 pub async fn run(shared: &Shared, id: LinkId, wants: Lane, bulk: Lane) -> Result<(), FetchError> {
-    let [express_queued, bulk_queued, lacked, pinged, ponged, has_news] = Default::default();
+    let [express_queued, bulk_queued, lacked, has_news] = Default::default();
     // Both are bounded by what may be unanswered on a link, in one direction or the other.
     let (outputs, outbox) = mpsc::unbounded_channel();
     let (to_borrow, unmet) = mpsc::unbounded_channel();
@@ -99,8 +94,6 @@ pub async fn run(shared: &Shared, id: LinkId, wants: Lane, bulk: Lane) -> Result
         bulk: &bulk.tx,
         express_lead_bytes: 0.into(),
         lacked,
-        pinged,
-        ponged,
         has_news,
         errands,
     };
@@ -118,8 +111,6 @@ pub async fn run(shared: &Shared, id: LinkId, wants: Lane, bulk: Lane) -> Result
         link.serve_wishes(for_desk, &sender),
         link.send_news(&sender),
         link.take_news(),
-        link.measure(&sender),
-        link.return_pings(&sender),
     );
     Err(error)
 }
@@ -153,7 +144,7 @@ impl Link<'_> {
                     }
                     sender.send(&request).await?;
                 }
-                Output::Returned(pending) => self.put_back(pending),
+                Output::Returned(pending) => self.put_back(*pending),
             }
         }
     }
@@ -202,14 +193,20 @@ impl Link<'_> {
         loop {
             match codec::decode(&stream.unpack(&lane.recv().await?, MAX_MESSAGE_BYTES)?)? {
                 Request::Blobs(class, asks) => {
-                    self.queue.lock().push(self.shared.now(), class, asks)?;
+                    self.queue.lock().push(class, asks)?;
                     self.stir();
                 }
                 Request::Hurry(file) => {
                     self.queue.lock().hurry(file);
                     let _ = self.errands.send(Errand::Hurry(file));
+                    let permit = Arc::clone(&room).acquire_owned().await.map_err(|_| LinkClosed)?;
+                    self.shared.tell(Input::Hurried(self.id, file, permit));
                 }
-                Request::Cancel(file) => self.queue.lock().cancel(file),
+                Request::Cancel(file) => {
+                    self.queue.lock().cancel(file);
+                    let permit = Arc::clone(&room).acquire_owned().await.map_err(|_| LinkClosed)?;
+                    self.shared.tell(Input::Cancelled(self.id, file, permit));
+                }
                 Request::Coming => {
                     if let Ok(permit) = Arc::clone(&room).try_acquire_owned() {
                         self.shared.tell(Input::Coming(self.id, permit));
@@ -223,14 +220,12 @@ impl Link<'_> {
                     }
                 }
                 Request::News => self.has_news.notify_one(),
-                Request::Ping => self.pinged.notify_one(),
-                Request::Pong => self.ponged.notify_one(),
             }
         }
     }
 
     fn hire(&self, way: Way, maker: u8) -> Supplier {
-        Supplier { peer: self.id.peer, store: self.store.clone(), parceller: Parceller::new(way, maker) }
+        Supplier { store: self.store.clone(), parceller: Parceller::new(way, maker) }
     }
 
     /// It has a maker of its own, and makes nothing ahead.
@@ -307,26 +302,6 @@ impl Link<'_> {
             tokio::time::sleep(NEWS_PAUSE).await;
         }
     }
-
-    async fn measure(&self, sender: &RequestSender) -> Ended {
-        let mut least = Duration::MAX;
-        for _ in 0..PINGS {
-            let sent = Instant::now();
-            sender.send(&Request::Ping).await?;
-            self.ponged.notified().await;
-            least = least.min(sent.elapsed());
-            self.shared.ledger.lock().handle_round_trip(self.id.peer, least);
-            self.shared.tell(Input::RoundTrip(self.id, least));
-        }
-        std::future::pending().await
-    }
-
-    async fn return_pings(&self, sender: &RequestSender) -> Ended {
-        loop {
-            self.pinged.notified().await;
-            sender.send(&Request::Pong).await?;
-        }
-    }
 }
 
 impl Orders for Link<'_> {
@@ -339,9 +314,8 @@ impl Orders for Link<'_> {
     }
 
     async fn make(&self, mut supplier: Supplier) -> Result<(Supplied, Supplier), FetchError> {
-        let (queue, ledger, now) =
-            (Arc::clone(&self.queue), Arc::clone(&self.shared.ledger), self.shared.now());
-        let (supplied, supplier) = blocking(move || (supplier.supply(now, &queue, &ledger), supplier)).await;
+        let queue = Arc::clone(&self.queue);
+        let (supplied, supplier) = blocking(move || (supplier.supply(&queue), supplier)).await;
         let mut supplied = supplied?;
         for pending in supplied.unmet.drain(..) {
             match pending.search {

@@ -6,17 +6,15 @@
 
 use bytes::Bytes;
 use hawser_content::{BlobId, Described, Hint, Nameless};
-use hawser_model::{Added, Content, SiteId};
+use hawser_model::{Added, Content, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::class::Class;
 use super::patch::{Offer, Wish};
+use crate::hubs::Rank;
 
 /// The most asks of one class that a site leaves unanswered on a link.
 pub const MAX_ASKS: usize = 8192;
-
-/// The most sites that one answer refers to.
-pub const MAX_REFERRALS: usize = 32;
 
 /// The longest message of either kind, when unpacked.
 pub const MAX_MESSAGE_BYTES: usize = 2 << 20;
@@ -61,9 +59,6 @@ pub enum Request {
     Coming,
     /// A [`Parcel`] that must not wait for the bulk lane.
     Express(Bytes),
-    /// Measures the round trip, which tells an office from a vessel.
-    Ping,
-    Pong,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +67,7 @@ pub struct Ask {
     /// Absent if this blob is the top of the file.
     pub part_of: Option<FileTag>,
     pub hint: Option<Hint>,
-    pub approach: Approach,
+    pub relayed: Option<Relayed>,
     /// Only for the top of a file.
     #[serde(with = "Added::<4401>")]
     pub wish: Option<Box<Wish>>,
@@ -84,15 +79,13 @@ impl Ask {
     }
 }
 
-/// How the asker came to ask this site.
+/// The asker will wait for a blob that is still on its way here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Approach {
-    /// By its own choice, and it may be referred elsewhere.
-    First,
-    /// It was referred here, and will wait for what is still on its way.
-    Referred,
-    /// It is not to be referred, usually because it has been in vain.
-    Insisting,
+pub struct Relayed {
+    /// The version that it is for.
+    pub seen: Seen,
+    /// The asker's.
+    pub rank: Rank,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,8 +94,6 @@ pub enum Answer {
     Stored(Nameless),
     Described(Described),
     Lack,
-    /// These sites asked for the file earlier; try the last of them first.
-    Refer(Vec<SiteId>),
     /// In answer to a wish: fetch this instead.
     Patch(Box<Offer>),
 }

@@ -1,9 +1,8 @@
 //! Fetching the bytes of versions that the log has announced, and supplying them to other sites.
 //!
 //! The decisions are made without clock, socket or thread: [`puller`] says what to ask of whom,
-//! [`queue`] in what order to answer, [`ledger`] when to refer to another site, and [`parcel`] in
-//! what form to send, with the effort that [`gears`] allows. [`driver`], [`link`], [`crew`], [`rebuild`] and
-//! [`land`] carry them out.
+//! [`queue`] in what order to answer, and [`parcel`] in what form to send, with the effort that [`gears`] allows.
+//! [`driver`], [`link`], [`crew`], [`rebuild`] and [`land`] carry them out.
 
 mod backlog;
 mod class;
@@ -15,7 +14,6 @@ pub(crate) mod history;
 pub(crate) mod hurry;
 mod job;
 mod land;
-mod ledger;
 mod link;
 mod message;
 pub(crate) mod missing;
@@ -33,6 +31,7 @@ mod tests;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use hawser_model::{Content, ObjectId, SiteId, codec};
@@ -40,12 +39,11 @@ use hawser_net::{Lane, LinkClosed};
 use hawser_replica::Horizon;
 use hawser_site::{Change, Changes, Site, blocking};
 use hawser_tree::Event;
-use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
+use crate::hubs::Plan;
 use class::ByClass;
 use driver::{Driver, Input, LinkId};
-use ledger::Ledger;
 pub use puller::Recalled;
 
 /// The most inputs that are handled between two polls, and the most from the site that may wait.
@@ -79,17 +77,16 @@ struct Shared {
     room: Arc<Semaphore>,
     unstored: Arc<Semaphore>,
     pool: crew::Pool,
-    ledger: Arc<Mutex<Ledger>>,
     /// Ticks whenever content has landed here.
     landed: watch::Sender<()>,
     workshop: Arc<patch::Workshop>,
+    is_seeking: AtomicBool,
     began: Instant,
 }
 
 impl Fetcher {
     pub fn new(site: Site) -> Self {
         let (inputs, inbox) = mpsc::unbounded_channel();
-        let ledger = Ledger::new(site.view().log().is_primary());
         Self(Arc::new(Shared {
             workshop: patch::Workshop::new(site.content().without_waiting()),
             site,
@@ -98,8 +95,8 @@ impl Fetcher {
             room: Semaphore::new(MAX_INPUTS).into(),
             unstored: Semaphore::new(MAX_UNSTORED).into(),
             pool: crew::Pool::new(),
-            ledger: Arc::new(ledger.into()),
             landed: watch::Sender::new(()),
+            is_seeking: false.into(),
             began: Instant::now(),
         }))
     }
@@ -127,6 +124,16 @@ impl Fetcher {
     /// Fetches from and supplies `peer`, until the link ends.
     pub async fn link(&self, peer: SiteId, wants: Lane, bulk: Lane) -> Result<(), FetchError> {
         link::run(&self.0, LinkId { peer, serial: rand::random() }, wants, bulk).await
+    }
+
+    /// Says whom to ask from now on.
+    pub fn follow(&self, plan: Plan) {
+        self.0.tell(Input::Plan(plan));
+    }
+
+    /// See [`puller::Puller::is_seeking`].
+    pub fn is_seeking(&self) -> bool {
+        self.0.is_seeking.load(Relaxed)
     }
 
     /// Puts these files before all others. Returns how many of their bytes are here.
@@ -185,6 +192,7 @@ impl Fetcher {
             let _ = tokio::time::timeout(wait, inbox.recv_many(&mut inputs, MAX_INPUTS)).await;
             let now = self.0.now();
             (wait, driver) = blocking(move || (driver.step(now, inputs), driver)).await;
+            self.0.is_seeking.store(driver.is_seeking(), Relaxed);
         }
     }
 }

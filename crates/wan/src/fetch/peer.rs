@@ -4,11 +4,10 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use hawser_content::BlobId;
-use hawser_net::FAR_AWAY;
 
 use super::class::{ByClass, Class, Order};
 use super::job::Key;
-use super::message::{Ask, MAX_ASKS, Ticket};
+use super::message::{Ask, FileTag, MAX_ASKS, Ticket};
 
 /// The bytes that one file may have asked for and not received. They are counted before compression and deltas,
 /// which can be a hundredth of that on the wire. So the window grows to what has come in about the last second.
@@ -28,11 +27,14 @@ const MAX_DOUBLINGS: u32 = 5;
 pub struct Peer {
     /// The jobs that may have something to ask of it, by turn.
     pub ready: ByClass<BTreeSet<(u64, Key)>>,
-    pub round_trip: Option<Duration>,
     pub is_silent: bool,
+    /// When it last answered or said that it would, and when it last answered.
     pub heard_at: Duration,
+    pub answered_at: Duration,
     asked: HashMap<Ticket, (Ask, Class, u64)>,
     asked_ids: HashSet<BlobId>,
+    /// For each file whose asks were withdrawn, the first ticket after that.
+    withdrawn: HashMap<FileTag, Ticket>,
     doublings: u32,
     load: ByClass<Load>,
     next_ticket: Ticket,
@@ -47,10 +49,6 @@ struct Load {
 }
 
 impl Peer {
-    pub fn is_far(&self) -> bool {
-        self.round_trip >= Some(FAR_AWAY)
-    }
-
     pub fn file_window_bytes(&self) -> u64 {
         (self.lately.0 as u64).clamp(FILE_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
@@ -83,6 +81,7 @@ impl Peer {
     pub fn ask(&mut self, now: Duration, ask: Ask, class: Class, bytes: u64) {
         if self.asked.is_empty() {
             self.heard_at = now;
+            self.withdrawn.clear();
         }
         self.asked_ids.insert(ask.id);
         self.asked.insert(self.next_ticket.take(), (ask, class, bytes));
@@ -99,8 +98,18 @@ impl Peer {
         let (earlier, at) = self.lately;
         self.lately = (earlier * (-now.saturating_sub(at).as_secs_f64()).exp() + bytes as f64, now);
         self.doublings = MAX_DOUBLINGS.min(self.doublings + u32::from(self.is_silent));
-        (self.heard_at, self.is_silent) = (now, false);
+        (self.heard_at, self.answered_at, self.is_silent) = (now, now, false);
         Some(ask)
+    }
+
+    /// It is being told to answer no more for `file`.
+    pub fn withdraw(&mut self, file: FileTag) {
+        self.withdrawn.insert(file, self.next_ticket);
+    }
+
+    /// Then it says that it lacks the blob, whether it does or not.
+    pub fn was_withdrawn(&self, file: FileTag, ticket: Ticket) -> bool {
+        self.withdrawn.get(&file).is_some_and(|next| next.0.wrapping_sub(ticket.0).cast_signed() > 0)
     }
 
     pub fn is_overdue(&self, now: Duration) -> bool {

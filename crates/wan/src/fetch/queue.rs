@@ -2,7 +2,6 @@
 //! can ask far ahead without putting anything in the way of what it asks for next.
 
 use std::collections::{BTreeMap, HashMap};
-use std::time::Duration;
 
 use hawser_content::{Blob, Hint};
 
@@ -17,7 +16,6 @@ pub struct Pending {
     pub ticket: Ticket,
     pub class: Class,
     pub ask: Ask,
-    pub since: Duration,
     pub search: Search,
 }
 
@@ -62,7 +60,7 @@ struct Line {
 }
 
 impl AskQueue {
-    pub fn push(&mut self, now: Duration, class: Class, asks: Vec<Ask>) -> Result<(), FetchError> {
+    pub fn push(&mut self, class: Class, asks: Vec<Ask>) -> Result<(), FetchError> {
         self.unanswered += asks.len();
         let bounded = asks.iter().all(|ask| ask.hint.as_ref().is_none_or(Hint::is_bounded));
         if self.unanswered > MAX_ASKS * Class::ALL.len() || !bounded {
@@ -70,7 +68,7 @@ impl AskQueue {
         }
         for ask in asks {
             let ticket = self.next_ticket.take();
-            self.put_back(Pending { ticket, class, ask, since: now, search: Search::NotBegun });
+            self.put_back(Pending { ticket, class, ask, search: Search::NotBegun });
         }
         Ok(())
     }
@@ -157,7 +155,6 @@ impl AskQueue {
 mod tests {
     use hawser_content::BlobId;
 
-    use super::super::message::Approach;
     use super::*;
 
     fn tag(file: u8) -> FileTag {
@@ -165,9 +162,8 @@ mod tests {
     }
 
     fn push(queue: &mut AskQueue, class: Class, file: u8, count: usize) -> Result<(), FetchError> {
-        let ask =
-            Ask { id: BlobId([file; 32]), part_of: None, hint: None, approach: Approach::First, wish: None };
-        queue.push(Duration::ZERO, class, vec![ask; count])
+        let ask = Ask { id: BlobId([file; 32]), part_of: None, hint: None, relayed: None, wish: None };
+        queue.push(class, vec![ask; count])
     }
 
     /// The files that the next answers are for.

@@ -6,9 +6,8 @@
 use std::collections::HashMap;
 
 use hawser_content::{Checked, Error, Store};
-use hawser_model::SiteId;
 
-use super::message::{Answer, Approach, Ask, MAX_REFERRALS, Ticket};
+use super::message::{Answer, Ask, Ticket};
 use super::patch::Offer;
 
 /// A batch is closed once its blobs come to this much, or it has so many.
@@ -19,7 +18,8 @@ const BATCH_ANSWERS: usize = 256;
 pub enum Outcome {
     Blob(Checked),
     Lack,
-    Refer(Vec<SiteId>),
+    /// It says so only because it was told to answer no more.
+    Withdrawn,
     /// It was a delta that could not be applied here.
     NoBase,
     /// It was not the blob that was asked for.
@@ -37,11 +37,8 @@ impl Outcome {
                 Err(_) if ask.hint.is_some() => Self::NoBase,
                 Err(error) => Self::Bad(error),
             },
-            Answer::Refer(sites) if ask.approach == Approach::First && sites.len() <= MAX_REFERRALS => {
-                Self::Refer(sites)
-            }
             Answer::Patch(offer) => Self::Patch(offer),
-            Answer::Refer(_) | Answer::Lack => Self::Lack,
+            Answer::Lack => Self::Lack,
         }
     }
 }

@@ -1,14 +1,12 @@
 //! Answering one peer's asks from the store.
 
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use hawser_content::Store;
-use hawser_model::SiteId;
 use parking_lot::Mutex;
 
 use super::gears::Labour;
-use super::ledger::Ledger;
 use super::message::Answer;
 use super::parcel::Parceller;
 use super::queue::{AskQueue, Pending, Search};
@@ -17,7 +15,6 @@ use super::queue::{AskQueue, Pending, Search};
 const MAX_UNMET: usize = 64;
 
 pub struct Supplier {
-    pub peer: SiteId,
     pub store: Store,
     pub parceller: Parceller,
 }
@@ -34,12 +31,7 @@ pub struct Supplied {
 
 impl Supplier {
     /// Answers as many asks as make one parcel.
-    pub fn supply(
-        &mut self,
-        now: Duration,
-        queue: &Mutex<AskQueue>,
-        ledger: &Mutex<Ledger>,
-    ) -> io::Result<Supplied> {
+    pub fn supply(&mut self, queue: &Mutex<AskQueue>) -> io::Result<Supplied> {
         let (mut supplied, began) = (Supplied::default(), Instant::now());
         while !self.parceller.is_full() && supplied.unmet.len() < MAX_UNMET {
             let Some(pending) = queue.lock().pop(self.parceller.way()) else { break };
@@ -59,9 +51,7 @@ impl Supplier {
                     }
                 },
             };
-            let referrals =
-                blob.as_ref().map_or(Vec::new(), |_| ledger.lock().refer(now, self.peer, &pending));
-            if pending.ask.wish.is_some() && blob.is_some() && referrals.is_empty() && !pending.is_found() {
+            if pending.ask.wish.is_some() && blob.is_some() && !pending.is_found() {
                 supplied.unmet.push(Pending { search: Search::Wished, ..pending });
                 continue;
             }
@@ -69,7 +59,6 @@ impl Supplier {
             let Pending { ticket, class, ask, .. } = pending;
             let bytes = match blob {
                 None => self.parceller.add(ticket, Answer::Lack),
-                Some(_) if !referrals.is_empty() => self.parceller.add(ticket, Answer::Refer(referrals)),
                 Some(blob) => self.parceller.add_blob(&self.store, ticket, blob, ask.hint.as_ref()),
             };
             queue.lock().answered(class, bytes);

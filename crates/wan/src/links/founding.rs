@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{FleetChange, Founding, SignedFounding, SiteId, codec};
+use hawser_model::{Added, FleetChange, Founding, SignedFounding, SiteId, codec};
 use hawser_net::{Lane, LinkClosed};
 use hawser_replica::Command;
 use hawser_site::Site;
@@ -16,6 +16,9 @@ use tokio::sync::watch;
 
 use crate::LinkError;
 use crate::links::twins::Twins;
+
+/// Of what gateways say to each other. 7106f08 has 0.
+const PROTOCOL: u32 = 1;
 
 /// How long a link that is refused stays open, so that the other end hears why.
 const LINGER: Duration = Duration::from_secs(3);
@@ -26,6 +29,8 @@ struct Introduction {
     mine: Founding,
     yours: Option<SignedFounding>,
     cold_start: u64,
+    #[serde(with = "Added::<5102>")]
+    protocol: u32,
 }
 
 /// What the other end of a link has said that it is, once that has been accepted.
@@ -59,10 +64,17 @@ pub(crate) async fn introduce(
     lane: &mut Lane,
 ) -> Result<Founding, LinkError> {
     let known = || site.view().tree().founding_of(peer);
-    let ours =
-        Introduction { mine: site.log().founding(), yours: known(), cold_start: site.view().cold_start() };
+    let ours = Introduction {
+        mine: site.log().founding(),
+        yours: known(),
+        cold_start: site.view().cold_start(),
+        protocol: PROTOCOL,
+    };
     lane.tx.send(codec::encode(&ours).into()).await?;
-    let Introduction { mine: theirs, yours, cold_start } = codec::decode(&lane.rx.recv().await?)?;
+    let Introduction { mine: theirs, yours, cold_start, protocol } = codec::decode(&lane.rx.recv().await?)?;
+    if protocol != PROTOCOL {
+        return Err(LinkError::OtherRelease);
+    }
     if let Some(later) = yours.filter(|yours| yours.founding > site.log().founding()) {
         record(site, later).await?;
     }

@@ -12,12 +12,13 @@ use hawser_site::Site;
 use tokio::task::JoinSet;
 
 use crate::fetch::Fetcher;
+use crate::hubs::steward::Steward;
 use crate::links::twins::Twins;
 use crate::log::Trader;
 use crate::wait::mark::Marks;
 use crate::{Config, Contact, LinkError, Progress, links::founding, wait::progress};
 
-/// Content that is worth relaying, and beside which a handshake with every site is little.
+/// Content that is worth relaying, and beside which a handshake with every site is little for an office.
 const BUSY_FROM_BYTES: u64 = 1 << 20;
 /// A link is usually open by then, so an earlier failure is not worth a line in the log.
 const TROUBLE_FROM_SECONDS: u64 = 5;
@@ -29,6 +30,7 @@ pub(crate) struct Gateway {
     trader: Arc<Trader>,
     pub(crate) fetcher: Fetcher,
     pub(crate) marks: Arc<Marks>,
+    steward: Arc<Steward>,
     twins: Arc<Twins>,
     /// See [`Config::primary`].
     first_contact: Route,
@@ -52,6 +54,7 @@ impl Gateway {
             trader: Trader::new(site.clone(), exchange).into(),
             fetcher: Fetcher::new(site.clone()),
             marks: Marks::new(site.clone(), net.site(), key, twins.clone()).into(),
+            steward: Steward::new(net.site()).into(),
             twins,
             first_contact: config.first_contact(),
             authorities: view.sealed_authorities().len(),
@@ -90,6 +93,7 @@ impl Gateway {
             tokio::join!(
                 account,
                 self.serve_links(),
+                self.steward.run(&self.site, &self.links, &self.marks, &self.fetcher),
                 self.watch_fleet(),
                 self.watch_primary(),
                 self.watch_for_retirement(),
@@ -122,12 +126,12 @@ impl Gateway {
             let tasks = tasks.entry(peer).or_default();
             tasks.shutdown().await;
             let (trader, marks, fetcher) = (self.trader.clone(), self.marks.clone(), self.fetcher.clone());
-            let (name, twins) = (self.name(peer), self.twins.clone());
+            let (name, twins, steward) = (self.name(peer), self.twins.clone(), self.steward.clone());
             let (site, (accepted, said)) = (self.site.clone(), founding::Said::channel());
             tasks.spawn(report(name.clone(), async move { trader.link(peer, said, round_trip, log).await }));
             tasks.spawn(report(name.clone(), async move {
                 accepted.send_replace(Some(founding::introduce(&site, &twins, peer, &mut control).await?));
-                marks.link(peer, control).await
+                marks.link(peer, control, &steward).await
             }));
             tasks.spawn(async move {
                 if let Err(error) = fetcher.link(peer, wants, bulk).await {
@@ -174,7 +178,8 @@ impl Gateway {
             self.links.set_routes(&self.routes());
             self.links.set_taking_turns(&self.twins.known(Instant::now()));
             let totals = self.site.view().tree().totals();
-            self.links.set_busy(totals.incoming_bytes.max(totals.outgoing_bytes) >= BUSY_FROM_BYTES);
+            let is_busy = totals.incoming_bytes.max(totals.outgoing_bytes) >= BUSY_FROM_BYTES;
+            self.links.set_busy(is_busy && !self.steward.is_slow() || self.fetcher.is_seeking());
             let now = self.contact();
             let added = |old: &[SiteId], new: &[SiteId]| -> Vec<String> {
                 new.iter().filter(|site| !old.contains(site)).map(|site| self.name(*site)).collect()

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
+use crate::hubs::{self, steward::Steward};
 use crate::links::twins::Twins;
 use crate::{LinkError, Wait};
 
@@ -72,13 +73,14 @@ enum Message {
         report: Vec<u8>,
         signature: Signature,
     },
+    Hubs(hubs::Message),
 }
 
 impl Message {
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let is_bounded = |message: &Self| match message {
             Self::Ask { path, .. } | Self::Tell { path, .. } => path.len() <= COPIES + 2,
-            Self::Waiting(_) => true,
+            Self::Waiting(_) | Self::Hubs(_) => true,
         };
         let message = (bytes.len() <= MAX_MESSAGE_BYTES).then(|| codec::decode(bytes)).transpose()?;
         message.filter(is_bounded).ok_or_else(|| DecodeError::Malformed("it is too long".into()))
@@ -168,7 +170,16 @@ impl Marks {
 
     /// Returns whether there was a link with room for it.
     pub(crate) fn tell_wait(&self, peer: SiteId, wait: Wait) -> bool {
-        self.links.borrow().get(&peer).is_some_and(|queue| queue.try_send(Message::Waiting(wait)).is_ok())
+        self.tell(peer, Message::Waiting(wait))
+    }
+
+    /// Likewise.
+    pub(crate) fn tell_hubs(&self, peer: SiteId, message: hubs::Message) -> bool {
+        self.tell(peer, Message::Hubs(message))
+    }
+
+    fn tell(&self, peer: SiteId, message: Message) -> bool {
+        self.links.borrow().get(&peer).is_some_and(|queue| queue.try_send(message).is_ok())
     }
 
     /// Asks until `site` answers, and returns its report, encoded.
@@ -188,10 +199,16 @@ impl Marks {
     }
 
     /// Asks, answers and relays over one link until it ends.
-    pub(crate) async fn link(self: Arc<Self>, peer: SiteId, mut lane: Lane) -> Result<(), LinkError> {
+    pub(crate) async fn link(
+        self: Arc<Self>,
+        peer: SiteId,
+        mut lane: Lane,
+        steward: &Steward,
+    ) -> Result<(), LinkError> {
         let (queue, mut queued) = mpsc::channel(QUEUED_MESSAGES);
         self.waits.lock().remove(&peer);
         self.links.send_modify(|links| drop(links.insert(peer, queue)));
+        let linked = steward.link(peer);
         let send = async {
             while let Some(message) = queued.recv().await {
                 lane.tx.send(codec::encode(&message).into()).await?;
@@ -217,6 +234,7 @@ impl Marks {
                     Message::Tell { nonce, path, report, signature } => {
                         self.pass_back(nonce, path, report, signature)
                     }
+                    Message::Hubs(message) => linked.hear(message),
                     Message::Waiting(wait) => drop(self.waits.lock().insert(peer, wait)),
                 }
             }

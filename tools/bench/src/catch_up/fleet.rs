@@ -16,6 +16,7 @@ use crate::testbed::{PATIENCE, System, Testbed};
 use crate::workload::{SHORE, Workload};
 
 const PROJECTS: usize = 64;
+const WORTH_LISTING_BYTES: u64 = 50_000;
 const OUTAGE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -207,9 +208,18 @@ impl Fleet {
     /// Returns the seconds, and each site's traffic.
     fn catch_up(&self, arguments: &Arguments) -> Result<(f64, Vec<Wire>)> {
         let wire = || Vec::from_iter(self.bed.lab.sites().iter().map(|site| self.bed.lab.wire(site)));
-        let (before, start) = (wire(), Instant::now());
+        let (sites, vessel) = (self.bed.lab.sites(), &self.vessels[0]);
+        let both_ways =
+            |site: &String| [(vessel, site), (site, vessel)].map(|(a, b)| self.bed.lab.wire_between(a, b));
+        let (by_peer, before, start) = (Vec::from_iter(sites.iter().map(both_ways)), wire(), Instant::now());
         self.bed.heal()?;
         self.bed.deliver_among(&self.timed(arguments))?;
+        for (site, [up, down]) in sites.iter().zip(by_peer).filter(|(site, _)| *site != vessel) {
+            let [up, down] = [both_ways(site)[0] - up, both_ways(site)[1] - down];
+            if up.sent_bytes + down.sent_bytes > WORTH_LISTING_BYTES {
+                println!("{vessel} to {site}: {} bytes, and back: {}", up.sent_bytes, down.sent_bytes);
+            }
+        }
         let wire = wire().into_iter().zip(before).map(|(after, before)| after - before);
         Ok((start.elapsed().as_secs_f64(), wire.collect()))
     }

@@ -17,6 +17,7 @@ mod editors;
 mod founding;
 mod freshness;
 mod full_disk;
+mod hubs;
 mod import;
 mod interface;
 mod late_locks;

@@ -205,17 +205,17 @@ mod tests {
     use super::super::Wish;
     use super::super::craft::tests::{gzip, text};
     use super::*;
-    use crate::fetch::message::{Approach, Ask};
+    use crate::fetch::message::Ask;
     use crate::fetch::queue::AskQueue;
 
     /// What a new desk answers to wishes for these files.
     fn offers(workshop: &Arc<Workshop>, rate: f64, files: &[Content], wish: Wish) -> Vec<Option<Offer>> {
         let ask = |&content: &Content| {
             let wish = Some(Box::new(Wish { size: content.size, ..wish }));
-            Ask { id: content.into(), part_of: None, hint: None, approach: Approach::Insisting, wish }
+            Ask { id: content.into(), part_of: None, hint: None, relayed: None, wish }
         };
         let (mut queue, mut desk) = (AskQueue::default(), Desk::new(Arc::clone(workshop)));
-        queue.push(Duration::ZERO, Class::Medium, files.iter().map(ask).collect()).unwrap();
+        queue.push(Class::Medium, files.iter().map(ask).collect()).unwrap();
         let link = LinkState { rate, is_busy: true };
         let mut ready = desk.step(std::iter::from_fn(|| queue.pop(Class::Medium.way())).collect(), link);
         while !desk.is_empty() {

@@ -194,7 +194,7 @@ impl Puller {
             }
             self.intake.settling.push_back((now, object));
             // The way down a large file's lists takes several round trips, and next to no bytes.
-            let (key, is_linked) = (wanted.key(), self.peers.contains_key(&wanted.author));
+            let (key, is_linked) = (wanted.key(), self.plan.root(wanted.author).is_some());
             if wanted.class() == Class::Large
                 && is_linked
                 && self.has_room(Class::Large)
@@ -210,8 +210,8 @@ impl Puller {
     /// whose author will now be opening its links again, and can spare the primary sending it to all.
     fn should_settle(&self, wanted: &Wanted) -> bool {
         wanted.class() != Class::Small
-            && match self.peers.get(&wanted.author) {
-                Some(author) => author.is_far() && wanted.base.is_none(),
+            && match self.plan.root(wanted.author) {
+                Some(_) => self.plan.is_dear(wanted.author) && wanted.base.is_none(),
                 None => !wanted.stored && self.once_linked.contains(&wanted.author),
             }
     }
@@ -252,21 +252,11 @@ impl Puller {
     }
 
     fn admit_backlog(&mut self, now: Duration, class: Class, wants: &dyn Wants) {
-        let primary = wants.primary();
-        // What is not ashore yet would come over its author's link, which the primary needs for the same.
-        let spares_authors = self.peers.get(&primary).is_some_and(|peer| !peer.is_silent);
-        let mut passed_over = Vec::new();
         for _ in 0..SWEEP_STEP {
             let has_room = self.has_room(class);
             let backlog = &mut self.intake.backlogs[class];
-            let Some((author, seen)) = backlog.next(now, &passed_over).filter(|_| has_room) else { return };
+            let Some((author, seen)) = backlog.next(now).filter(|_| has_room) else { return };
             let wanted = wants.still(seen);
-            // During a handover the primary calls nothing stored, not even its own saves.
-            let is_elsewhere = author != primary && wanted.is_some_and(|wanted| !wanted.stored);
-            if is_elsewhere && spares_authors && backlog.is_waiting(primary) {
-                passed_over.push(author);
-                continue;
-            }
             backlog.pop(author);
             wanted.into_iter().for_each(|wanted| self.take_on(now, wanted, class));
         }
@@ -304,7 +294,7 @@ impl Puller {
         self.actions.poll_again |= stopped;
     }
 
-    fn take_on(&mut self, now: Duration, wanted: Wanted, class: Class) {
+    pub(super) fn take_on(&mut self, now: Duration, wanted: Wanted, class: Class) {
         let key = wanted.key();
         let class = self.intake.fresh.class_of(&wanted).filter(|_| class == wanted.class()).unwrap_or(class);
         if let Some(job) = self.jobs.get_mut(&key) {
@@ -315,7 +305,7 @@ impl Puller {
             return;
         }
         // Only the author is sure to have a version that has been superseded.
-        let resumable = |job: &Job| job.is_for(&wanted) || self.peers.contains_key(&wanted.author);
+        let resumable = |job: &Job| job.is_for(&wanted) || self.plan.root(wanted.author).is_some();
         if let Some(job) = self.intake.suspended.remove(&key).filter(resumable) {
             let outdated = !job.is_for(&wanted);
             return self.start(
@@ -342,7 +332,7 @@ impl Puller {
         }
     }
 
-    fn hurry(&mut self, key: Key) {
+    pub(super) fn hurry(&mut self, key: Key) {
         self.leave_line(key);
         if let Some(job) = self.jobs.get_mut(&key).filter(|job| job.class != Class::Urgent) {
             let class = std::mem::replace(&mut job.class, Class::Urgent);

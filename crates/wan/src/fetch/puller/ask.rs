@@ -11,7 +11,6 @@ use super::Puller;
 use crate::fetch::class::Class;
 use crate::fetch::job::Key;
 use crate::fetch::message::{Ask, Request, Ticket};
-use crate::fetch::queue::Search;
 use crate::fetch::rebuild::Outcome;
 
 impl Puller {
@@ -34,6 +33,8 @@ impl Puller {
         let was_silent = peer.is_silent;
         let Some(ask) = peer.answer(now, ticket) else { return };
         let (file, id) = (ask.file(), ask.id);
+        let is_void = peer.was_withdrawn(file, ticket) && matches!(outcome, Outcome::Lack);
+        let outcome = if is_void { Outcome::Withdrawn } else { outcome };
         if was_silent {
             self.handle_new_source();
         }
@@ -92,13 +93,7 @@ impl Puller {
                     self.pass_over(key, from);
                 }
             }
-            Outcome::Refer(sites) => {
-                job.assembly.retry();
-                if job.source() == Some(from) {
-                    job.route.referral = Some((from, sites.clone()));
-                    self.leave_source(key);
-                }
-            }
+            Outcome::Withdrawn => job.assembly.retry(),
             Outcome::NoBase => {
                 job.assembly.forget_base();
                 job.assembly.retry();
@@ -117,13 +112,13 @@ impl Puller {
         self.leave_source(key);
     }
 
-    fn leave_source(&mut self, key: Key) {
+    pub(super) fn leave_source(&mut self, key: Key) {
         self.leave_line(key);
         if let Some(job) = self.jobs.get_mut(&key) {
             job.route.source = None;
             // Whether it is safe to keep them waiting depends on the source.
             let file = job.file;
-            self.release_parked(file, Search::NotBegun);
+            self.parked.judge_again(file);
         }
         self.sourceless.push(key);
     }
@@ -146,13 +141,7 @@ impl Puller {
         }
     }
 
-    pub(super) fn find_source(&mut self, now: Duration, key: Key, primary: SiteId) {
-        let Some(job) = self.jobs.get_mut(&key).filter(|job| job.source().is_none()) else { return };
-        job.route.source = job.choose_source(&self.peers, primary);
-        if job.source().is_some() { self.go_on(key) } else { self.give_up(now, key) }
-    }
-
-    pub(super) fn ask_all(&mut self, now: Duration) {
+    pub(super) fn ask_all(&mut self, now: Duration, primary: SiteId) {
         let space = match self.store.space() {
             Ok(space) => space,
             Err(error) => return self.pause(now, &error),
@@ -164,7 +153,7 @@ impl Puller {
         for class in Class::ALL {
             for &site in &sites {
                 let mut asks = Vec::new();
-                if let Err(error) = self.ask(now, site, class, &mut disk_bytes, &mut asks) {
+                if let Err(error) = self.ask(now, site, primary, class, &mut disk_bytes, &mut asks) {
                     self.pause(now, &error);
                 }
                 if !asks.is_empty() {
@@ -179,6 +168,7 @@ impl Puller {
         &mut self,
         now: Duration,
         site: SiteId,
+        primary: SiteId,
         class: Class,
         disk_bytes: &mut u64,
         asks: &mut Vec<Ask>,
@@ -190,7 +180,7 @@ impl Puller {
         {
             peer.ready[class].remove(&(turn, key));
             let job = self.jobs.get_mut(&key).expect("a job leaves its line when it ends");
-            let (_, approach) = job.route.source.expect("a job is in line only for its source");
+            let relayed = job.relayed(primary);
             let window = peer.file_window_bytes().saturating_sub(job.assembly.requested_bytes());
             let needed = match job.settling && job.class != Class::Urgent {
                 true => job.assembly.request_way_in(),
@@ -217,7 +207,7 @@ impl Puller {
                             id,
                             part_of,
                             hint: job.assembly.hint(id),
-                            approach,
+                            relayed,
                             wish: job.wish_for(id).map(Box::new),
                         },
                         job.assembly.cost_bytes(id),

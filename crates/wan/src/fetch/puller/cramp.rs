@@ -32,6 +32,10 @@ impl Cramp {
         !self.set_aside.is_empty()
     }
 
+    pub fn is_stopped(&self) -> bool {
+        self.since.is_some()
+    }
+
     pub fn keeps_out(&self, wanted: &Wanted) -> bool {
         self.set_aside.iter().any(|(aside, _)| aside.seen == wanted.seen)
     }

@@ -3,7 +3,7 @@
 //! It has no clock, socket or thread, and touches only the content store. Tell it what happened
 //! with the `handle_` methods, then call [`Puller::poll`] and carry out what that returns.
 //!
-//! A want becomes a job when there is room ([`admit`]); the job asks one source at a time for its
+//! A want becomes a job when there is room ([`admit`]); the job asks one [`source`] at a time for its
 //! blobs ([`ask`]), and passes them on to peers that are waiting for them ([`relay`]).
 
 mod admit;
@@ -12,6 +12,7 @@ mod cramp;
 mod patch;
 mod recall;
 mod relay;
+mod source;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
@@ -27,7 +28,8 @@ use super::job::{Job, Key, Wanted};
 use super::message::{FileTag, Request};
 use super::patch::Rebuild;
 use super::peer::Peer;
-use super::queue::{Pending, Search};
+use super::queue::Pending;
+use crate::hubs::Plan;
 
 /// How long to leave the disk alone after it has failed or filled.
 const DISK_PAUSE: Duration = Duration::from_secs(1);
@@ -37,6 +39,8 @@ pub trait Wants {
     /// Visits the wanted versions of the objects that come after `after`, in order, until told `false`.
     fn after(&self, after: Option<ObjectId>, visit: &mut dyn FnMut(Wanted) -> bool);
     fn of(&self, object: ObjectId) -> Vec<Wanted>;
+    /// Whether that version's entry has arrived.
+    fn knows(&self, seen: Seen) -> bool;
     fn primary(&self) -> SiteId;
 
     fn place(&self, _: Seen) -> Option<Place> {
@@ -79,12 +83,14 @@ pub struct Actions {
 pub struct Puller {
     store: Store,
     peers: BTreeMap<SiteId, Peer>,
+    plan: Plan,
     once_linked: BTreeSet<SiteId>,
     jobs: BTreeMap<Key, Job>,
     /// One job for each content that is being fetched.
     by_file: HashMap<FileTag, Key>,
     /// The jobs that need a source chosen.
     sourceless: Vec<Key>,
+    seeking: source::Seeking,
     landing: HashMap<Key, Class>,
     /// Jobs and landings.
     active: ByClass<usize>,
@@ -106,10 +112,12 @@ impl Puller {
         Self {
             store,
             peers: BTreeMap::new(),
+            plan: Plan::default(),
             once_linked: BTreeSet::new(),
             jobs: BTreeMap::new(),
             by_file: HashMap::new(),
             sourceless: Vec::new(),
+            seeking: source::Seeking::default(),
             landing: HashMap::new(),
             active: ByClass::default(),
             in_flight: HashMap::new(),
@@ -141,10 +149,6 @@ impl Puller {
         self.actions.returned.retain(|(to, _)| *to != peer);
     }
 
-    pub fn handle_round_trip(&mut self, peer: SiteId, round_trip: Duration) {
-        self.peers.entry(peer).and_modify(|peer| peer.round_trip = Some(round_trip));
-    }
-
     /// An arrival has been landed, or could not be. Either way the tree says what is wanted now.
     pub fn handle_landed(&mut self, wanted: Wanted) {
         if let Some(class) = self.landing.remove(&wanted.key()) {
@@ -174,13 +178,18 @@ impl Puller {
     pub fn poll(&mut self, now: Duration, wants: &dyn Wants) -> Actions {
         self.pass_over_the_silent(now);
         self.admit(now, wants);
+        self.take_on_for_others(now, wants);
         self.tend_detours(wants);
-        for key in std::mem::take(&mut self.sourceless) {
-            self.find_source(now, key, wants.primary());
+        self.sourceless.append(&mut self.seeking.jobs);
+        while !self.sourceless.is_empty() {
+            std::mem::take(&mut self.sourceless)
+                .into_iter()
+                .for_each(|key| self.find_source(now, key, wants));
         }
         if now >= self.paused_until {
-            self.ask_all(now);
+            self.ask_all(now, wants.primary());
         }
+        self.judge_unmet(now);
         self.tend_parked(now);
         std::mem::take(&mut self.actions)
     }
@@ -228,11 +237,12 @@ impl Puller {
     fn remove(&mut self, key: Key) -> Option<Job> {
         self.leave_line(key);
         let job = self.jobs.remove(&key)?;
+        self.seeking.forget(key);
         self.active[job.class] -= 1;
         job.wanted.inspect(|wanted| self.intake.handle_ended(job.class, wanted));
         if self.by_file.get(&job.file) == Some(&key) {
             self.by_file.remove(&job.file);
-            self.release_parked(job.file, Search::Waited);
+            self.release_parked(job.file);
         }
         Some(job)
     }

@@ -162,7 +162,7 @@ impl Puller {
                     (wish.base, wish.level) = (offer.base, Some(offer.level));
                 }
                 let file = job.file;
-                self.pass_on_offer(file);
+                self.parked.judge_again(file);
             }
             Ok(_) if pays && let Some(base) = offer.base => job.do_without(base),
             _ => {

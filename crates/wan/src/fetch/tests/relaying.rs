@@ -1,6 +1,7 @@
 //! Many sites wanting the same bytes.
 
 use super::world::*;
+use crate::fetch::Recalled;
 
 const SIZE: usize = 20 * MIB;
 
@@ -90,4 +91,57 @@ fn vessels_are_not_sent_to_each_other_for_an_offices_small_files() {
     }
     world.finish_within(30);
     assert!(world.sites[HERE..].iter().all(|vessel| vessel.sent_bytes == 0));
+}
+
+fn fleet_with_a_vessel(vessel: usize) -> World {
+    let mut world = World::unlinked(8, None);
+    world.sites[vessel].round_trip_ms = 600;
+    world.sites[vessel].rate_bytes = MIB / 4;
+    world.connect_all();
+    world.run(1);
+    world
+}
+
+#[test]
+fn a_hub_fetches_for_a_site_that_heard_of_the_file_before_it() {
+    let mut world = fleet_with_a_vessel(AUTHOR);
+    let content = world.store(AUTHOR, &noise(1, 100_000));
+    let wanted = world.announce(HERE, 1, content);
+    world.run(2);
+    for site in [PRIMARY, 3, 4, 5, 6, 7] {
+        // Its tree has the entry, and its puller has not been told.
+        world.sites[site].tree.0.insert(object(1), wanted);
+    }
+    world.run(12);
+    assert_eq!(world.sites[HERE].landed, [wanted]);
+    assert!(world.sites[AUTHOR].sent_bytes < 101_000);
+}
+
+#[test]
+fn a_version_that_the_hub_has_passed_over_is_not_drawn_from_the_vessel() {
+    let mut world = fleet_with_a_vessel(AUTHOR);
+    world.announce(HERE, 1, world.store(AUTHOR, &noise(1, 100_000)));
+    world.run(1);
+    world.save_for_all(1, &noise(2, 100_000));
+    world.finish_within(30);
+    assert!(world.sites[AUTHOR].sent_bytes < 101_000);
+}
+
+#[test]
+fn an_old_version_is_sought_over_links_that_the_vessel_has_done_without() {
+    let mut world = fleet_with_a_vessel(HERE);
+    (3..8).for_each(|office| world.cut(HERE, office));
+    let content = world.store(7, b"hull");
+    world.run(1);
+    for step in 0.. {
+        let now = world.now;
+        match world.sites[HERE].puller.handle_recall(now, content) {
+            Recalled::Here => break,
+            recalled => assert!(matches!(recalled, Recalled::Coming { .. }) && step < 20),
+        }
+        if world.sites[HERE].puller.is_seeking() {
+            world.connect(HERE, 7);
+        }
+        world.step();
+    }
 }

@@ -3,21 +3,22 @@
 //! A step is one second and one round trip: every site polls, and then sends what its link can carry.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_content::{Options, Store};
 use hawser_model::{Content, Lamport, ObjectId, Origin, Seen, SiteId, VersionId};
+use hawser_net::Traffic;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
 use crate::fetch::class::{Class, Way};
 use crate::fetch::job::Wanted;
-use crate::fetch::ledger::Ledger;
 use crate::fetch::message::Request;
 use crate::fetch::parcel::{Opener, Parceller};
 use crate::fetch::puller::{Puller, Wants};
 use crate::fetch::queue::{AskQueue, Pending, Search};
 use crate::fetch::supply::Supplier;
+use crate::hubs::Hubs;
 
 pub const PRIMARY: usize = 0;
 pub const AUTHOR: usize = 1;
@@ -53,6 +54,10 @@ impl Wants for Tree {
         self.0.get(&object).into_iter().copied().collect()
     }
 
+    fn knows(&self, seen: Seen) -> bool {
+        self.0.get(&seen.object).is_some_and(|wanted| wanted.seen.version.serial >= seen.version.serial)
+    }
+
     fn primary(&self) -> SiteId {
         id(PRIMARY)
     }
@@ -71,7 +76,7 @@ pub struct Site {
     pub asks_received: usize,
     /// The class in which each of `landed` came.
     pub classes: Vec<Class>,
-    ledger: Mutex<Ledger>,
+    hubs: Hubs,
 }
 
 /// One direction of a link.
@@ -116,7 +121,7 @@ impl World {
                 received_bytes: 0,
                 asks_received: 0,
                 classes: Vec::new(),
-                ledger: Ledger::new(site == PRIMARY).into(),
+                hubs: Hubs::new(id(site)),
             }
         };
         Self {
@@ -130,16 +135,14 @@ impl World {
     }
 
     pub fn connect(&mut self, a: usize, b: usize) {
-        let round_trip = Duration::from_millis(self.sites[a].round_trip_ms.max(self.sites[b].round_trip_ms));
         for (from, to) in [(a, b), (b, a)] {
             let ways = WAYS.map(|way| {
                 let (store, parceller) = (self.sites[from].store.clone(), Parceller::new(way, 0));
-                (Supplier { peer: id(to), store, parceller }, Opener::default())
+                (Supplier { store, parceller }, Opener::default())
             });
             self.links.insert((from, to), Supply { queue: Mutex::default(), ways });
             self.sites[to].puller.handle_connected(id(from));
-            self.sites[to].puller.handle_round_trip(id(from), round_trip);
-            self.sites[to].ledger.lock().handle_round_trip(id(from), round_trip);
+            self.sites[to].hubs.handle_connected(id(from));
         }
     }
 
@@ -155,12 +158,17 @@ impl World {
         for (from, to) in [(a, b), (b, a)] {
             self.links.remove(&(from, to));
             self.sites[to].puller.handle_disconnected(id(from));
+            self.sites[to].hubs.handle_disconnected(id(from));
         }
     }
 
     /// The entry for a new version of `file` arrives at `site`.
     pub fn announce(&mut self, site: usize, file: u64, content: Content) -> Wanted {
         self.serial += 1;
+        self.announce_latest(site, file, content)
+    }
+
+    fn announce_latest(&mut self, site: usize, file: u64, content: Content) -> Wanted {
         let (object, site) = (object(file), &mut self.sites[site]);
         let seen = Seen { object, version: VersionId { serial: self.serial, ..object.0 } };
         let base =
@@ -198,8 +206,9 @@ impl World {
     /// The same, but it arrives at every other site.
     pub fn save_for_all(&mut self, file: u64, bytes: &[u8]) {
         let content = self.store(AUTHOR, bytes);
+        self.serial += 1;
         for site in (0..self.sites.len()).filter(|&site| site != AUTHOR) {
-            self.announce(site, file, content);
+            self.announce_latest(site, file, content);
         }
     }
 
@@ -226,10 +235,16 @@ impl World {
                 match request {
                     Request::Blobs(class, asks) => {
                         peer.asks_received += asks.len();
-                        queue.lock().push(self.now, class, asks).unwrap();
+                        queue.lock().push(class, asks).unwrap();
                     }
-                    Request::Hurry(file) => queue.lock().hurry(file),
-                    Request::Cancel(file) => queue.lock().cancel(file),
+                    Request::Hurry(file) => {
+                        queue.lock().hurry(file);
+                        peer.puller.handle_hurried(self.now, id(at), file);
+                    }
+                    Request::Cancel(file) => {
+                        queue.lock().cancel(file);
+                        peer.puller.handle_cancelled(id(at), file);
+                    }
                     Request::Coming => peer.puller.handle_coming(self.now, id(at)),
                     other => panic!("a puller does not send {other:?}"),
                 }
@@ -240,8 +255,45 @@ impl World {
         }
     }
 
+    /// Has the sites talk until their roles are settled. No traffic is measured, so round trips decide.
+    fn plan(&mut self) {
+        let (count, opened) = (self.sites.len(), Instant::now());
+        for at in 0..count {
+            let link = |&(_, peer): &(usize, usize)| {
+                let round_trip =
+                    Duration::from_millis(self.sites[at].round_trip_ms.max(self.sites[peer].round_trip_ms));
+                let backed_up = Duration::ZERO;
+                (
+                    id(peer),
+                    Traffic {
+                        opened,
+                        sent_bytes: 0,
+                        received_bytes: 0,
+                        backed_up,
+                        round_trip,
+                        is_well: true,
+                    },
+                )
+            };
+            let traffic = self.links.keys().filter(|(from, _)| *from == at).map(link).collect();
+            self.sites[at].hubs.handle_members(id(PRIMARY), (0..count).map(id).collect());
+            self.sites[at].hubs.handle_traffic(self.now, &traffic);
+        }
+        let mut is_talking = true;
+        while std::mem::take(&mut is_talking) {
+            for at in 0..count {
+                for (to, message) in self.sites[at].hubs.poll().messages {
+                    self.sites[to.0 as usize].hubs.handle_message(self.now, id(at), message);
+                    is_talking = true;
+                }
+            }
+        }
+        self.sites.iter_mut().for_each(|site| site.puller.handle_plan(site.hubs.plan().clone()));
+    }
+
     pub fn step(&mut self) {
         self.now += Duration::from_secs(1);
+        self.plan();
         (0..self.sites.len()).for_each(|site| self.poll(site));
         let mut parcels = Vec::new();
         for (from, site) in self.sites.iter_mut().enumerate() {
@@ -251,7 +303,7 @@ impl World {
                 for (&(_, to), link) in self.links.range_mut((from, 0)..(from + 1, 0)) {
                     let express = !link.queue.lock().is_empty(Way::Express);
                     let (supplier, opener) = &mut link.ways[usize::from(!express)];
-                    let supplied = supplier.supply(self.now, &link.queue, &site.ledger).unwrap();
+                    let supplied = supplier.supply(&link.queue).unwrap();
                     for pending in supplied.unmet {
                         match pending.search {
                             Search::NotBegun => site.puller.handle_unmet(self.now, id(to), pending),
