@@ -9,6 +9,7 @@ mod freshness;
 mod idle;
 mod large_file;
 mod relay;
+mod steady;
 mod throughput;
 mod urgency;
 
@@ -30,6 +31,8 @@ pub enum Benchmark {
     Drawings(drawings::Arguments),
     /// Temporary files, and a file that is saved faster than the link can carry it.
     Churn,
+    /// Threads, memory, processor time and bytes among any number of sites, at rest and at light work.
+    Steady(steady::Arguments),
     /// How soon a small save is readable at other sites, also behind a backlog.
     Freshness(freshness::Arguments),
     /// A large file among endless small saves, and `hawser fetch` in a backlog.
@@ -50,6 +53,7 @@ impl Benchmark {
             Self::LargeFile(arguments) => large_file::run(run, arguments),
             Self::Edits(arguments) => edits::run(run, arguments),
             Self::Drawings(arguments) => drawings::run(run, arguments),
+            Self::Steady(arguments) => steady::run(run, arguments),
             Self::Churn => churn::run(run),
             Self::Freshness(arguments) => freshness::run(run, arguments),
             Self::Urgency => urgency::run(run),
