@@ -47,6 +47,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Filling a long, lossy link](pacing.md)
 - [Names, and paths that are narrow, rationed or long](bad-networks.md)
 - [The log on the wire](log-on-the-wire.md)
+- [What a link costs while it has little to do](idle-links.md)
 - [Sending only what changed](deltas.md)
 - [Seeing through compressed formats](expanding.md)
 - [Which bytes go first, and by which way](content-order-and-relaying.md)

@@ -14,6 +14,7 @@ mod help;
 mod history;
 mod import;
 mod log;
+mod memory;
 mod poison;
 mod print;
 mod privileges;

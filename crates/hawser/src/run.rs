@@ -2,18 +2,23 @@
 
 use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use hawser_fs::Gate;
 use hawser_model::NameRules;
 use hawser_node::{Addresses, Console, Prepared, ServeOptions};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::args::{self, Port};
 use crate::escape::say;
 use crate::privileges::{become_owner_of, mount_and_become};
+
+/// Threads for work that blocks are started as needed. Idle ones are woken in turn, so a trickle of such work would keep
+/// all that a burst has started, with their memory, if they lasted much longer than this.
+const SPARE_THREADS_LAST: Duration = Duration::from_millis(250);
 
 pub(crate) fn init(args: args::Init) -> Result<()> {
     keep_files_private(&args.node.data)?;
@@ -98,7 +103,8 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
     let early_mount = args.user.as_ref().map(|user| mount_and_become(user, &args.mount, &args.node.data));
     let early_mount = early_mount.transpose()?.map(Into::into);
 
-    let runtime = Runtime::new()?;
+    let runtime = Builder::new_multi_thread().enable_all().thread_keep_alive(SPARE_THREADS_LAST).build()?;
+    runtime.spawn(crate::memory::keep_giving_back());
     let outcome = runtime.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);

@@ -66,6 +66,7 @@ impl Exchange {
     /// The link to `site` is being dropped because of something that it sent. The next link will say so.
     pub fn handle_refusal(&mut self, now: Duration, site: SiteId, reason: String) {
         self.refusals.insert(site, Refusal { is_ours: true, reason, at: now });
+        self.peers.entry(site).and_modify(|peer| peer.rest = None);
     }
 
     /// Like a refusal, but the link stays up. Its batches will be ignored for as long as it does.

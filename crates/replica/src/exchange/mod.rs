@@ -15,6 +15,7 @@ mod impasse;
 mod lacking;
 mod leftovers;
 mod message;
+mod rest;
 mod rift;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,6 +37,7 @@ use crate::{Batch, Claim, Command, Log, Vector};
 use feed::Feed;
 pub use feed::Keys;
 use horizon::Notice;
+use rest::{Heeds, Rest};
 use rift::Rift;
 
 /// A site that returns gets its links back one by one. Pulling from the first to come up would
@@ -147,6 +149,9 @@ struct Peer {
     /// Its status was ahead of this site's log, so the two have yet to be compared.
     was_ahead: bool,
     notice: Notice,
+    /// Since a poll found nothing for it.
+    rest: Option<Rest>,
+    heeds: Heeds,
 }
 
 #[derive(Clone, Copy)]
@@ -273,6 +278,7 @@ impl Exchange {
         let Some(peer) = self.peers.get_mut(&site).filter(|_| !is_silent) else {
             return Ok(None);
         };
+        peer.rest = None;
         match message {
             Message::Rift { stance, is_fork } => {
                 let rift = peer.rift.get_or_insert_default();
@@ -340,24 +346,26 @@ impl Exchange {
         if self.is_silent(log) {
             return None;
         }
+        let peer = self.peers.get_mut(&site)?;
+        (peer.rest, peer.heeds) = (None, Heeds::Everything);
+        let message = self.next_message(now, log, site);
+        if message.is_none() {
+            self.let_rest(now, log, site);
+        }
+        message
+    }
+
+    fn next_message(&mut self, now: Duration, log: &Log, site: SiteId) -> Option<Message> {
         self.peers.get_mut(&site)?.compare_last_status(log);
         if let Some(complaint) = self.poll_complaint(log, site) {
             return Some(complaint);
         }
-        let is_stalled = self.is_primary_stalled(now, log);
+        let reaches_primary = self.reaches_primary(now, log);
         let is_founder = log.view.site() == log.view.genesis().primary.id;
         let keys =
             Keys { site: &self.key, authority: self.authority.as_ref().or(is_founder.then_some(&self.key)) };
         let primary = log.view.primary();
         let agrees = |heard: &&Status| heard.tenure == Some(log.view.regime().tenure);
-        let reaches_primary = !self.primary_lags
-            && !is_stalled
-            && self
-                .peers
-                .get(&primary)
-                .is_some_and(|peer| peer.heard.as_ref().filter(agrees).is_some() && peer.rift.is_none());
-        let claimed: BTreeSet<News> =
-            self.peers.values().flat_map(|peer| peer.claims.iter().copied()).collect();
         let peer = self.peers.get_mut(&site)?;
         if let Some(proof) = peer.proof_to_show(log, keys) {
             return Some(Message::Tenure(proof));
@@ -373,7 +381,14 @@ impl Exchange {
             && peer.rift.is_none()
             && (follow || now >= peer.connected + PRIMARY_FIRST);
         let news = if may_pull { peer.news(log) } else { None };
-        let news = news.filter(|news| (follow || !news.is_empty()) && news.is_disjoint(&claimed));
+        let news = news.filter(|news| follow || !news.is_empty());
+        let is_claimed =
+            |news: &BTreeSet<News>| self.peers.values().any(|peer| !peer.claims.is_disjoint(news));
+        let must_wait = news.as_ref().is_some_and(is_claimed);
+        let (news, peer) = (news.filter(|_| !must_wait), self.peers.get_mut(&site)?);
+        if !must_wait && peer.rift.is_none() {
+            peer.heeds = if quiet { Heeds::Nothing } else { Heeds::Log };
+        }
 
         // A pull is answered by what its sender last said that it had, so that must be current.
         let followed = peer.serving.is_some_and(|pull| pull.follow);
@@ -400,6 +415,14 @@ impl Exchange {
     /// The entries that have come, or will, as a backlog. It has grown by the time that their batch is returned.
     pub fn horizon(&self) -> &Horizon {
         &self.horizon
+    }
+
+    fn reaches_primary(&mut self, now: Duration, log: &Log) -> bool {
+        let agrees = |heard: &Status| heard.tenure == Some(log.view.regime().tenure);
+        let is_sound = |peer: &Peer| peer.heard.as_ref().is_some_and(agrees) && peer.rift.is_none();
+        !self.is_primary_stalled(now, log)
+            && !self.primary_lags
+            && self.peers.get(&log.view.primary()).is_some_and(is_sound)
     }
 
     /// Sites then pass their entries on to each other, as if it were away.
@@ -441,6 +464,16 @@ impl Exchange {
         self.peers.values().any(|peer| peer.prevails(log))
     }
 
+    /// The sites whose logs cannot be joined with this one. Only from those can a transfer be needed.
+    pub fn rifts(&self) -> impl Iterator<Item = SiteId> {
+        self.peers.iter().filter(|(_, peer)| peer.rift.is_some()).map(|(site, _)| *site)
+    }
+
+    /// How many peers are sent each entry as it comes.
+    pub fn followers(&self) -> usize {
+        self.peers.values().filter(|peer| peer.serving.is_some_and(|pull| pull.follow)).count()
+    }
+
     /// Whether to begin a [`crate::transfer`] from `site`. Any peer that prevails will do, but the primary's
     /// state is the latest, and a site that has it needs no second transfer.
     pub fn needs_transfer(&self, now: Duration, log: &Log, site: SiteId) -> bool {
@@ -454,20 +487,20 @@ impl Exchange {
 
     /// Has `site` told what this one holds, even if it needs no telling to go on. See [`Arrears::confirmed`].
     pub fn confirm_to(&mut self, site: SiteId) {
-        self.peers.entry(site).and_modify(|peer| peer.is_behind_on_us = true);
+        self.peers.entry(site).and_modify(|peer| (peer.is_behind_on_us, peer.rest) = (true, None));
     }
 
     /// What the link to `site` has still to carry, once the peer has said what it holds.
     pub fn arrears(&self, log: &Log, site: SiteId) -> Option<Arrears> {
         let peer = self.peers.get(&site)?;
-        let (heard, held) = (peer.heard.as_ref()?, log.held());
+        let heard = peer.heard.as_ref()?;
         // Two sites that both reach the primary do not keep each other informed.
         let primary = log.view.primary();
         let is_direct = site == primary
             || log.is_primary()
             || !heard.reaches_primary
             || !self.peers.contains_key(&primary);
-        is_direct.then(|| Arrears {
+        is_direct.then(|| log.held()).map(|held| Arrears {
             has: peer.feed.held.clone(),
             confirmed: heard.held.heads().chain(held.of_site(site).heads()).collect(),
             to_receive: heard.held.count_beyond(&held),

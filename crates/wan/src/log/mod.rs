@@ -1,24 +1,28 @@
 //! Drives anti-entropy over links. Every decision is [`Exchange`]'s; this supplies the clock, the
 //! lanes and the site log. A new link starts from what each side holds, so any interruption resumes.
 
+mod dispatch;
 pub(crate) mod transfer;
 pub mod wire;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use hawser_model::{SiteId, codec};
-use hawser_net::{FAR_AWAY, Lane, LaneReceiver, LaneSender};
+use hawser_net::{FAR_AWAY, Lane, LaneReceiver, LaneSender, LinkClosed};
 use hawser_replica::{Command, EFFORT, Exchange, Horizon, Impasse, Log, Message, Refusal};
 use hawser_site::{Site, Sort};
 use hawser_tree::CallError;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::LinkError;
 use crate::links::founding::Said;
+use crate::log::dispatch::{Dispatch, Portion};
 use crate::log::transfer::Inbox;
+use crate::log::wire::elastic::STAYS_LARGE;
 use crate::log::wire::{Decoder, Encoder};
 
 /// How often the exchange is told the time.
@@ -31,6 +35,14 @@ const AHEAD_BYTES: usize = 512 << 10;
 /// all there is, what comes within this time of the last batch goes together.
 const GATHER_FOR: Duration = Duration::from_millis(300);
 
+/// For a near peer it is this for each site that follows this one. So the primary's batches do not grow with the
+/// square of the fleet, and a small fleet waits for nothing.
+const GATHER_FOR_EACH: Duration = Duration::from_millis(8);
+const GATHER_NEAR_AT_MOST: Duration = Duration::from_millis(200);
+
+/// How many links may wait for the exchange on a thread of their own.
+const TURNS: usize = 2;
+
 /// How long batches from a peer are ignored after one that was poison, unless an administrator clears that.
 const PAUSE_FOR: Duration = Duration::from_secs(600);
 
@@ -38,8 +50,11 @@ pub(crate) struct Trader {
     pub(crate) site: Site,
     exchange: Mutex<Exchange>,
     started: Instant,
-    /// Fires when the exchange may have something new to send.
-    stirred: watch::Sender<()>,
+    dispatch: Dispatch,
+    turns: Semaphore,
+    followers: AtomicUsize,
+    /// The peers with which a transfer or an audit may be needed.
+    pub(crate) at_odds: watch::Sender<BTreeSet<SiteId>>,
     /// The entries that are not fresh: the exchange's horizon, and all that were here at the start.
     pub(crate) horizon: watch::Sender<Horizon>,
     /// Written during a transfer, which other sites' entries would overtake. They are taken in under a read lock.
@@ -58,7 +73,10 @@ impl Trader {
             site,
             exchange: exchange.into(),
             started: Instant::now(),
-            stirred: watch::Sender::new(()),
+            dispatch: Dispatch::default(),
+            turns: Semaphore::new(TURNS),
+            followers: AtomicUsize::new(0),
+            at_odds: watch::Sender::default(),
             transferring,
             reading,
             differing,
@@ -67,11 +85,6 @@ impl Trader {
 
     pub(crate) fn is_transferring(&self) -> bool {
         self.with(|exchange, _, log| exchange.is_giving_way(log) || log.is_adopting())
-    }
-
-    /// Has every link look for something to send.
-    pub(crate) fn stir(&self) {
-        self.stirred.send_replace(());
     }
 
     pub(crate) fn impasses(&self) -> BTreeMap<SiteId, Impasse> {
@@ -91,12 +104,12 @@ impl Trader {
 
     pub(crate) fn confirm_to(&self, peer: SiteId) {
         self.with(|exchange, _, _| exchange.confirm_to(peer));
-        self.stirred.send_replace(());
+        self.dispatch.stir();
     }
 
     pub(crate) fn set_primary_lag(&self, lags: bool) {
         self.with(|exchange, _, _| exchange.handle_primary_lag(lags));
-        self.stirred.send_replace(());
+        self.dispatch.stir();
     }
 
     /// Resolves when [`Exchange::is_outdated`].
@@ -110,8 +123,13 @@ impl Trader {
     pub(crate) async fn run(&self) {
         let stir = async {
             let mut positions = self.site.positions();
-            while !matches!(tokio::time::timeout(TICK, positions.changed()).await, Ok(Err(_))) {
-                self.stirred.send_replace(());
+            loop {
+                self.with(|exchange, now, log| self.round(exchange, now, log));
+                tokio::select! {
+                    changed = positions.changed() => if changed.is_err() { break },
+                    () = self.dispatch.stirred() => {}
+                    () = tokio::time::sleep(TICK) => {}
+                }
             }
         };
         let duties = async {
@@ -130,6 +148,15 @@ impl Trader {
         tokio::select! {
             () = stir => {}
             () = duties => {}
+        }
+    }
+
+    fn round(&self, exchange: &mut Exchange, now: Duration, log: &Log) {
+        self.dispatch.round(exchange, now, log);
+        self.followers.store(exchange.followers(), Relaxed);
+        let at_odds = exchange.rifts().chain(exchange.diverged(log)).collect();
+        if *self.at_odds.borrow() != at_odds {
+            self.at_odds.send_replace(at_odds);
         }
     }
 
@@ -155,15 +182,14 @@ impl Trader {
         impl Drop for Connected<'_> {
             fn drop(&mut self) {
                 self.0.exchange.lock().handle_disconnected(self.1);
-                self.0.stirred.send_replace(());
+                self.0.dispatch.stir();
             }
         }
-        self.with(|exchange, now, _| exchange.handle_connected(now, peer));
+        self.in_turn(|exchange, now, _| exchange.handle_connected(now, peer)).await;
         let _connected = Connected(self, peer);
-        let gather = if round_trip >= FAR_AWAY { GATHER_FOR } else { Duration::ZERO };
         let (inbox, outgoing, conversing) = transfer::converse(self, peer);
         let outcome = tokio::try_join!(
-            self.send(peer, said.clone(), gather, outgoing, tx),
+            self.send(peer, said.clone(), round_trip >= FAR_AWAY, outgoing, tx),
             self.receive(peer, said, inbox, rx),
             conversing
         );
@@ -178,34 +204,45 @@ impl Trader {
         &self,
         peer: SiteId,
         mut said: Said,
-        gather: Duration,
+        is_far: bool,
         mut outgoing: mpsc::Receiver<Message>,
         lane: LaneSender,
     ) -> Result<(), LinkError> {
-        let (mut encoder, mut stirred) = (Encoder::new()?, self.stirred.subscribe());
-        let mut next_batch_at = Instant::now();
+        let order = async |not_before: Option<Instant>| {
+            if let Some(time) = not_before {
+                tokio::time::sleep_until(time.into()).await;
+            }
+            self.dispatch.order(peer).await.ok_or(LinkClosed)
+        };
+        let (mut encoder, mut next) = (Encoder::new()?, pin!(order(None)));
         loop {
-            let slot = lane.ready().await?;
-            stirred.mark_unchanged();
-            let poll = || self.with(|exchange, now, log| exchange.poll_message(now, log, peer));
-            match outgoing.try_recv().ok().or_else(poll) {
-                Some(message) => {
-                    if !matches!(message, Message::Status(_)) {
-                        said.check(&self.site, peer).await?;
-                    }
-                    if let Message::Batch(_) = message {
-                        next_batch_at = Instant::now() + gather;
-                    }
-                    slot.send(encoder.encode(&message)?);
+            lane.ready().await?;
+            let messages = tokio::select! {
+                biased;
+                Some(message) = outgoing.recv() => vec![message],
+                portion = &mut next => {
+                    let Portion { messages, is_all } = portion?;
+                    let gathers = is_all && matches!(messages[..], [.., Message::Batch(_)]);
+                    next.set(order(gathers.then(|| Instant::now() + self.gather_for(is_far))));
+                    messages
                 }
-                None => {
-                    let _ = stirred.changed().await;
-                    if next_batch_at > Instant::now() {
-                        tokio::time::sleep_until(next_batch_at.into()).await;
-                    }
+                () = tokio::time::sleep(STAYS_LARGE), if encoder.is_large() => {
+                    encoder.shrink_if_calm()?;
+                    continue;
                 }
+            };
+            for message in messages {
+                if !matches!(message, Message::Status(_)) {
+                    said.check(&self.site, peer).await?;
+                }
+                lane.ready().await?.send(encoder.encode(&message)?);
             }
         }
+    }
+
+    fn gather_for(&self, is_far: bool) -> Duration {
+        let others = self.followers.load(Relaxed).saturating_sub(1) as u32;
+        if is_far { GATHER_FOR } else { GATHER_NEAR_AT_MOST.min(others * GATHER_FOR_EACH) }
     }
 
     async fn receive(
@@ -237,23 +274,27 @@ impl Trader {
             }
             // A peer that is ahead of the primary has forked, unless this node has been deposed and does not know it.
             if let Some((_, Message::Status(status))) = ahead.front()
-                && self.with(|_, _, log| log.is_committing() && status.csn > log.csn())
+                && self.in_turn(|_, _, log| log.is_committing() && status.csn > log.csn()).await
             {
                 self.site.confirmed().await;
             }
             let together =
                 ahead.iter().take_while(|(_, message)| matches!(message, Message::Batch(_))).count();
-            let batches: Vec<_> = self.with(|exchange, _, log| {
-                let messages = ahead.drain(..together.max(1));
-                let handled = messages.map(|(_, message)| match inbox.take(message)? {
-                    Some(message @ Message::Backlog(_)) => exchange
-                        .handle_message(log, peer, message)
-                        .inspect(|_| self.horizon.send_modify(|horizon| horizon.merge(exchange.horizon()))),
-                    Some(message) => exchange.handle_message(log, peer, message),
-                    None => Ok(None),
-                });
-                handled.filter_map(Result::transpose).collect::<Result<_, _>>()
-            })?;
+            let batches: Vec<_> = self
+                .in_turn(|exchange, _, log| {
+                    let messages = ahead.drain(..together.max(1));
+                    let handled = messages.map(|(_, message)| match inbox.take(message)? {
+                        Some(message @ Message::Backlog(_)) => {
+                            exchange.handle_message(log, peer, message).inspect(|_| {
+                                self.horizon.send_modify(|horizon| horizon.merge(exchange.horizon()))
+                            })
+                        }
+                        Some(message) => exchange.handle_message(log, peer, message),
+                        None => Ok(None),
+                    });
+                    handled.filter_map(Result::transpose).collect::<Result<_, _>>()
+                })
+                .await?;
             let ingest = async {
                 let _no_transfer =
                     if batches.is_empty() { None } else { Some(self.transferring.read().await) };
@@ -279,7 +320,7 @@ impl Trader {
                     }
                 }
             }
-            self.stirred.send_replace(());
+            self.dispatch.stir();
         }
     }
 
@@ -289,6 +330,12 @@ impl Trader {
         while began.elapsed() < PAUSE_FOR && self.site.suspects(Sort::Intake) {
             tokio::time::sleep(TICK).await;
         }
+    }
+
+    /// As [`Self::with`], for what all links may do at once.
+    async fn in_turn<T>(&self, step: impl FnOnce(&mut Exchange, Duration, &Log) -> T) -> T {
+        let _turn = self.turns.acquire().await;
+        self.with(step)
     }
 
     /// The view is taken under the lock, so that the exchange never sees the log go backwards.

@@ -90,7 +90,6 @@ async fn answer(
         if let Some(answer) = answer {
             kept = Some(rows);
             let _ = outbox.send(Message::Answer(answer)).await;
-            trader.stir();
         }
     }
     Ok(())
@@ -99,7 +98,10 @@ async fn answer(
 impl Asker<'_> {
     async fn run(mut self) -> Result<(), LinkError> {
         let (trader, peer, mut is_audited) = (self.trader, self.peer, false);
+        let mut at_odds = trader.at_odds.subscribe();
         loop {
+            is_audited &= at_odds.borrow().contains(&peer);
+            drop(at_odds.wait_for(|sites| sites.contains(&peer)).await);
             tokio::time::sleep(LOOK_EVERY).await;
             let (is_behind, has_diverged) = trader.with(|exchange, now, log| {
                 (exchange.needs_transfer(now, log, peer), exchange.diverged(log).contains(&peer))
@@ -202,7 +204,6 @@ impl Asker<'_> {
 
     async fn say(&self, question: Question) {
         let _ = self.outbox.send(Message::Question(question)).await;
-        self.trader.stir();
     }
 }
 

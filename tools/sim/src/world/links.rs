@@ -174,9 +174,17 @@ impl World {
         let (peer, site) = (self.sites[to].id, &mut self.sites[from]);
         let Some(lane) = self.lanes.get_mut(&(from, to)) else { return Ok(()) };
         let log = Log::new(&site.disk.rows);
+        // A node polls only the links that are due, so any other may have only what can wait for a second.
+        let mut is_due =
+            lane.queue.len() >= LANE_MESSAGES || site.exchange.due(self.elapsed, &log).contains(&peer);
         while lane.queue.len() < LANE_MESSAGES
             && let Some(message) = site.exchange.poll_message(self.elapsed, &log, peer)
         {
+            use hawser_replica::Message::{Batch, CaughtUp, Pull, Status};
+            let is_news = matches!(&message, Status(status) if status.digest.is_none());
+            let is_urgent = is_news || matches!(message, Batch(_) | Pull { .. } | CaughtUp(_));
+            ensure!(is_due || !is_urgent, Protocol, "a resting link has {message:?} to send");
+            is_due = true;
             let bytes = codec::encode(&message);
             ensure!(bytes.len() <= MAX_MESSAGE_BYTES, Protocol, "a message has {} bytes", bytes.len());
             lane.queue.push_back(bytes);

@@ -30,7 +30,10 @@ impl Strength {
 }
 
 /// Far faster than any link, and a few megabytes of memory for each.
-const MESSAGES: Strength = Strength::new(12, 20, 18);
+pub(super) const MESSAGES: Strength = Strength::new(12, 20, 18);
+
+/// For the same messages when they come singly, in a tenth of the memory.
+pub(super) const TRICKLE: Strength = Strength::new(12, 15, 13);
 
 /// For what is said about content: small numbers, which repeat only by chance.
 pub(crate) const LIGHT: Strength = Strength::new(6, 16, 14);
@@ -51,7 +54,10 @@ const OWN_BLOCK_BYTES: usize = 200;
 
 pub(crate) struct Packer(Encoder<'static, Vec<u8>>);
 
-pub(crate) struct Unpacker(Decoder<'static>);
+pub(crate) struct Unpacker {
+    decoder: Decoder<'static>,
+    strength: Strength,
+}
 
 impl Packer {
     pub(crate) fn new() -> io::Result<Self> {
@@ -78,6 +84,11 @@ impl Packer {
         self.0.flush()?;
         Ok(std::mem::take(self.0.get_mut()).into())
     }
+
+    /// Ends the frame. Another packer's messages may follow these bytes.
+    pub(super) fn finish(self) -> io::Result<Vec<u8>> {
+        self.0.finish()
+    }
 }
 
 impl Unpacker {
@@ -88,7 +99,7 @@ impl Unpacker {
     pub(crate) fn with(strength: &Strength) -> io::Result<Self> {
         let mut decoder = Decoder::new()?;
         decoder.set_parameter(DParameter::WindowLogMax(strength.window_log))?;
-        Ok(Self(decoder))
+        Ok(Self { decoder, strength: *strength })
     }
 
     /// Gives up as soon as the message passes `limit` bytes.
@@ -97,7 +108,10 @@ impl Unpacker {
         loop {
             message.reserve(message.len().max(4096));
             let filled = message.len();
-            self.0.run(&mut input, &mut OutBuffer::around_pos(&mut message, filled))?;
+            if self.decoder.run(&mut input, &mut OutBuffer::around_pos(&mut message, filled))? == 0 {
+                // A frame has ended, and the next may need a far smaller window.
+                *self = Self::with(&self.strength)?;
+            }
             if message.len() > limit {
                 return Err(io::Error::other(format!("a message is longer than {limit} bytes")));
             }
@@ -114,7 +128,7 @@ mod tests {
 
     #[test]
     fn messages_come_back_whole_and_a_repeat_is_nearly_free() {
-        let (mut packer, mut unpacker) = (Packer::new().unwrap(), Unpacker::new().unwrap());
+        let (mut packer, mut unpacker) = (Packer::with(&MESSAGES).unwrap(), Unpacker::new().unwrap());
         let noise: Vec<u8> = (0..300_000).map(|_| rand::random()).collect();
         for length in [1, 4096, 8192, 300_000, 17] {
             let packed = packer.pack(&[noise[..length].to_vec()]).unwrap();
@@ -125,7 +139,7 @@ mod tests {
 
     #[test]
     fn a_small_message_cannot_unpack_into_a_huge_one() {
-        let bomb = Packer::new().unwrap().pack(&[vec![0; 10 << 20]]).unwrap();
+        let bomb = Packer::with(&MESSAGES).unwrap().pack(&[vec![0; 10 << 20]]).unwrap();
         assert!(Unpacker::new().unwrap().unpack(&bomb, 1 << 20).is_err());
     }
 }

@@ -6,6 +6,7 @@
 
 mod columns;
 pub(crate) mod compress;
+pub(crate) mod elastic;
 mod read;
 mod recent;
 #[cfg(test)]
@@ -13,20 +14,27 @@ mod tests;
 mod write;
 
 use std::io;
+use std::time::Instant;
 
 use bytes::Bytes;
 use hawser_model::codec::{self, DecodeError};
 use hawser_replica::{MAX_MESSAGE_BYTES, Message};
 
-use compress::{Packer, Unpacker};
+use compress::Unpacker;
+use elastic::Elastic;
 use recent::Recent;
 
 /// Starts a batch in columns. Any other message is an ordinary record, which starts with its label.
 const COLUMNS: u8 = 0x80 | codec::LABEL;
 
+/// Comes before a message, if the sender has forgotten which versions the link has carried.
+const FORGET: u8 = 0;
+
 /// The sending end of one link's log lane.
 pub struct Encoder {
-    packer: Packer,
+    packer: Elastic,
+    /// The other end has yet to hear that versions were forgotten.
+    has_forgotten: bool,
     recent: Recent,
 }
 
@@ -39,18 +47,38 @@ pub struct Decoder {
 impl Encoder {
     /// For a new link.
     pub fn new() -> io::Result<Self> {
-        Ok(Self { packer: Packer::new()?, recent: Recent::default() })
+        Ok(Self { packer: Elastic::default(), has_forgotten: false, recent: Recent::default() })
     }
 
     /// The bytes for the next message.
     pub fn encode(&mut self, message: &Message) -> io::Result<Bytes> {
-        match message {
+        self.shrink_if_calm()?;
+        let mut parts = match message {
             // Columns have no place for added fields. One that most batches set needs a column of its own.
             Message::Batch(batch) if !codec::has_added_fields(batch) => {
-                self.packer.pack(&write::batch(batch, &mut self.recent).into_parts(COLUMNS))
+                write::batch(batch, &mut self.recent).into_parts(COLUMNS)
             }
-            other => self.packer.pack(&[codec::encode(other)]),
+            other => vec![codec::encode(other)],
+        };
+        if std::mem::take(&mut self.has_forgotten) {
+            parts[0].insert(0, FORGET);
         }
+        self.packer.pack(Instant::now(), &parts)
+    }
+
+    /// Whether it holds the memory that a backlog needs.
+    pub(crate) fn is_large(&self) -> bool {
+        self.packer.is_large()
+    }
+
+    /// Gives that back, if the backlog is over.
+    pub(crate) fn shrink_if_calm(&mut self) -> io::Result<()> {
+        self.packer.shrink_if_calm(Instant::now())?;
+        if !self.is_large() && self.recent.has_many_versions() {
+            self.recent.forget_versions();
+            self.has_forgotten = true;
+        }
+        Ok(())
     }
 }
 
@@ -63,6 +91,8 @@ impl Decoder {
     /// The next message. After an error the link is of no further use.
     pub fn decode(&mut self, packed: &[u8]) -> Result<Message, DecodeError> {
         let bytes = self.unpacker.unpack(packed, MAX_MESSAGE_BYTES).map_err(malformed)?;
+        let bytes =
+            bytes.strip_prefix(&[FORGET]).inspect(|_| self.recent.forget_versions()).unwrap_or(&bytes);
         match bytes.split_first() {
             Some((&COLUMNS, columns)) => {
                 let batch = read::batch(columns, &mut self.recent)?;
@@ -72,7 +102,7 @@ impl Decoder {
                 }
                 Ok(Message::Batch(batch))
             }
-            _ => codec::decode(&bytes),
+            _ => codec::decode(bytes),
         }
     }
 }

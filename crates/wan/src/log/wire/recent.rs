@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 /// The lists below start again when they reach these lengths, at both ends alike.
 const MAX_ORIGINS: usize = 1 << 10;
 const MAX_OBJECTS: usize = 1 << 15;
+/// What a link without a backlog remembers. It fills a table of 2,048 to below its limit.
+const FEW_OBJECTS: usize = 1500;
 
 #[derive(Default)]
 pub(super) struct Recent {
@@ -70,6 +72,15 @@ impl Recent {
     /// The version that an operation on `object` most likely names.
     pub fn expected(&self, object: ObjectId) -> VersionId {
         self.versions.get(&object).copied().unwrap_or(object.0)
+    }
+
+    pub fn has_many_versions(&self) -> bool {
+        self.versions.len() > FEW_OBJECTS
+    }
+
+    /// Both ends must do this before the same message.
+    pub fn forget_versions(&mut self) {
+        self.versions = HashMap::new();
     }
 
     pub fn note(&mut self, seen: Seen, made: Option<Seen>) {

@@ -130,3 +130,18 @@ fn a_batch_that_is_short_only_in_columns_is_refused() {
     let packed = Encoder::new().unwrap().encode(&Message::Batch(batch)).unwrap();
     assert!(Decoder::new().unwrap().decode(&packed).is_err());
 }
+
+#[test]
+fn both_ends_of_a_link_without_a_backlog_remember_few_versions() {
+    let (mut encoder, mut decoder) = (Encoder::new().unwrap(), Decoder::new().unwrap());
+    let (mut maker, mut forgettings) = (Maker(StdRng::seed_from_u64(4)), 0);
+    for _ in 0..10_000 {
+        let mut batch = Batch { commits: None, ..maker.batch() };
+        batch.tentative[0].entries.truncate(5);
+        let (message, had_many) = (Message::Batch(batch), decoder.recent.has_many_versions());
+        assert_eq!(decoder.decode(&encoder.encode(&message).unwrap()), Ok(message));
+        assert!(!(encoder.is_large() || had_many && decoder.recent.has_many_versions()));
+        forgettings += usize::from(had_many);
+    }
+    assert!(forgettings > 1);
+}
