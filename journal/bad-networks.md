@@ -45,4 +45,4 @@ One run each, of a debug build at 4be6a3e, on a machine with a load of 80 to 290
   and 128 more runs of that part held. The cause is not known. These scripts now print both logs' ends when a file does not cross.
 - Random loss of over a fifth looks like a ration. Such a link spends some 45 s on two stalls before it turns to TCP, and some 12 s at each later try of QUIC.
 - An address that takes connections and says nothing delays a name's other addresses by 8 s, since handshakes go one at a time.
-- A network that passes UDP but not TCP gives no link, because each attempt begins with a TCP connection.
+- With UDP alone, joining, hails and deliveries do not work, and a link opens only to the primary or one other site.

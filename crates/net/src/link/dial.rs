@@ -3,8 +3,9 @@
 //!
 //! An attempt starts with a TCP connection. That costs 60 bytes if nobody is there, where QUIC would
 //! spend 1,200. If somebody is, the link goes over QUIC, or over that connection should UDP be blocked
-//! or [have failed](super::choice).
+//! or [have failed](super::choice). A site that would otherwise be cut off also tries QUIC alone, now and then.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -12,6 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use hawser_model::SiteId;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::Keeper;
@@ -35,15 +37,26 @@ const LONGEST_PAUSE_AFTER_REFUSAL: Duration = Duration::from_secs(30);
 /// The first [hail](super::reach) waits out any election. Each takes a handshake, so the later ones grow rare.
 const HAIL_AFTER: Duration = Duration::from_secs(10);
 const LONGEST_PAUSE_AFTER_HAIL: Duration = Duration::from_secs(600);
+/// QUIC alone is tried when TCP has had no answer for this long, and then ever more rarely.
+const UDP_ALONE_AFTER: Duration = Duration::from_secs(15);
+const LONGEST_PAUSE_AFTER_UDP_ALONE: Duration = Duration::from_secs(600);
 
 pub(super) async fn keep_dialling(keeper: Arc<Keeper>, site: SiteId, address: String) {
+    let is_silent = watch::Sender::new(false);
     tokio::join!(
-        replace_lost_links(keeper.clone(), site, address.clone()),
+        replace_lost_links(keeper.clone(), site, address.clone(), &is_silent),
+        try_udp_alone(&keeper, site, &address, is_silent.subscribe()),
         retry_quic(&keeper, site, &address)
     );
 }
 
-async fn replace_lost_links(keeper: Arc<Keeper>, site: SiteId, address: String) {
+/// Says in `is_silent` whether a link is wanted, and TCP gets no answer.
+async fn replace_lost_links(
+    keeper: Arc<Keeper>,
+    site: SiteId,
+    address: String,
+    is_silent: &watch::Sender<bool>,
+) {
     let mut beat = keeper.beat.subscribe();
     let mut last_attempt: Option<Instant> = None;
     let mut refused_since: Option<Instant> = None;
@@ -51,6 +64,8 @@ async fn replace_lost_links(keeper: Arc<Keeper>, site: SiteId, address: String) 
     let mut short_lives_at_hail = 0;
     let mut last_complaint = String::new();
     let mut unanswered = 0;
+    let report_silence =
+        |unanswered: u32| is_silent.send_if_modified(|it| std::mem::replace(it, unanswered > 0) != *it);
     loop {
         let pause = loop {
             match keeper.pause_between_attempts(site, refused_since) {
@@ -58,6 +73,7 @@ async fn replace_lost_links(keeper: Arc<Keeper>, site: SiteId, address: String) 
                 Some(pause) if last_attempt.is_none_or(|at| at.elapsed() >= pause) => break pause,
                 Some(_) => {}
             }
+            report_silence(unanswered);
             let _ = beat.changed().await;
         };
         let started = *last_attempt.insert(Instant::now());
@@ -72,6 +88,7 @@ async fn replace_lost_links(keeper: Arc<Keeper>, site: SiteId, address: String) 
         };
         let outcome = keeper.names.reach(&address, dial, attempt).await;
         unanswered = if is_answered.into_inner() { 0 } else { unanswered + 1 };
+        report_silence(unanswered);
         keeper.with_peer(site, |peer| match &outcome {
             Ok(()) => peer.failures.remove(&address),
             Err(error) => peer.failures.insert(address.clone(), explain(error, unanswered == 0)),
@@ -174,6 +191,42 @@ async fn open(keeper: &Arc<Keeper>, site: SiteId, address: &str, connected: Conn
         tracing::warn!(%site, address, "UDP does not get through, so the link uses TCP, which is slower");
     }
     keeper.adopt_dialled(site, address, wire)
+}
+
+/// For a network that passes UDP and not TCP. Each attempt costs three large packets, so it is only for a link
+/// to the primary, or for a site that has no other.
+async fn try_udp_alone(
+    keeper: &Arc<Keeper>,
+    site: SiteId,
+    address: &str,
+    mut is_silent: watch::Receiver<bool>,
+) {
+    let Some(udp) = &keeper.udp else { return };
+    let is_needed = || {
+        let peers = keeper.peers.lock();
+        let is_lacking = peers.get(&site).is_some_and(|peer| peer.vital && peer.health() != Health::Well);
+        is_lacking || peers.values().all(|peer| peer.health() != Health::Well)
+    };
+    let attempt = async |at| {
+        let path = within(CONNECT_LIMIT, udp.connect(at, site, LIKELY_ROUND_TRIP)).await.ok()?;
+        within(CONNECT_LIMIT, is_needed().then_some(path)?.open()).await.ok()
+    };
+    let mut pause = UDP_ALONE_AFTER;
+    while is_silent.wait_for(|it| *it).await.is_ok() {
+        if tokio::time::timeout(pause, is_silent.wait_for(|it| !*it)).await.is_ok() {
+            pause = UDP_ALONE_AFTER;
+            continue;
+        }
+        for at in BTreeSet::from_iter(keeper.names.candidates(address)) {
+            if !is_needed() {
+                break;
+            }
+            pause = LONGEST_PAUSE_AFTER_UDP_ALONE.min(pause + pause / 2);
+            if attempt(at).await.is_some_and(|wire| keeper.adopt_dialled(site, address, wire).is_ok()) {
+                tracing::warn!(%site, address, "TCP does not get through, so links are slow to open");
+            }
+        }
+    }
 }
 
 /// Now and then puts a link over QUIC in the place of one over TCP, which is left alone if the handshake fails.
