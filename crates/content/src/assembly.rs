@@ -62,7 +62,29 @@ pub struct Assembly {
     needs: HashMap<BlobId, Need>,
     /// What to ask for, by [`turn`]. It may name blobs that have come since.
     wanted: BinaryHeap<Reverse<(i128, BlobId)>>,
+    /// The sum over the needs in [`State::Requested`].
+    requested: Requested,
     base: Option<Base>,
+}
+
+#[derive(Default)]
+struct Requested {
+    bytes: u64,
+    lists: usize,
+}
+
+impl Requested {
+    /// Puts `need` in a new state, and returns the old.
+    fn shift(&mut self, need: &mut Need, state: State) -> State {
+        let (bytes, lists) = (need.cost_bytes(), usize::from(need.is_list()));
+        if let State::Requested = state {
+            (self.bytes, self.lists) = (self.bytes + bytes, self.lists + lists);
+        }
+        if let State::Requested = need.state {
+            (self.bytes, self.lists) = (self.bytes - bytes, self.lists - lists);
+        }
+        std::mem::replace(&mut need.state, state)
+    }
 }
 
 struct Need {
@@ -132,7 +154,18 @@ impl Assembly {
         };
         let (needs, wanted) = (HashMap::from([(root, need)]), BinaryHeap::from([Reverse((0, root))]));
         let pin = store.pin_blob(root);
-        Self { store: store.clone(), purpose, pin, size, waiting_bytes: 0, needs, wanted, base: None }
+        let requested = Requested::default();
+        Self {
+            store: store.clone(),
+            purpose,
+            pin,
+            size,
+            waiting_bytes: 0,
+            needs,
+            wanted,
+            requested,
+            base: None,
+        }
     }
 
     /// Names an earlier version of the file that this node holds, before anything is requested.
@@ -166,8 +199,7 @@ impl Assembly {
 
     /// The most that what has been requested, and has not come, is likely to weigh.
     pub fn requested_bytes(&self) -> u64 {
-        let requested = self.needs.values().filter(|need| matches!(need.state, State::Requested));
-        requested.map(Need::cost_bytes).sum()
+        self.requested.bytes
     }
 
     /// How much of the file is not known to be here.
@@ -194,14 +226,11 @@ impl Assembly {
     /// Empty when nothing more can be requested until some of what has been arrives.
     pub fn request(&mut self, max_blobs: usize, max_bytes: u64) -> Vec<BlobId> {
         let (mut ids, mut bytes) = (Vec::new(), 0);
-        let is_requested_list = |need: &&Need| need.is_list() && matches!(need.state, State::Requested);
-        let mut lists = self.needs.values().filter(is_requested_list).count();
-        while ids.len() < max_blobs && bytes < max_bytes && lists < MAX_REQUESTED_LISTS {
+        while ids.len() < max_blobs && bytes < max_bytes && self.requested.lists < MAX_REQUESTED_LISTS {
             let Some(Reverse((_, id))) = self.wanted.pop() else { break };
             if let Some(need @ Need { state: State::Wanted, .. }) = self.needs.get_mut(&id) {
-                need.state = State::Requested;
+                self.requested.shift(need, State::Requested);
                 bytes += need.cost_bytes();
-                lists += usize::from(need.is_list());
                 ids.push(id);
             }
         }
@@ -235,7 +264,7 @@ impl Assembly {
     pub fn retry(&mut self) {
         for (&id, need) in &mut self.needs {
             if let State::Requested = need.state {
-                need.state = State::Wanted;
+                self.requested.shift(need, State::Wanted);
                 self.wanted
                     .push(Reverse((turn(need.offset, need.level.unwrap_or(0), need.size.unwrap_or(0)), id)));
             }
@@ -299,7 +328,7 @@ impl Assembly {
         }
         let state =
             State::Waiting { blob: blob.clone(), node: node.clone(), absent, memory_bytes, _pins: pins };
-        self.needs.entry(blob.id).and_modify(|need| need.state = state);
+        self.needs.entry(blob.id).and_modify(|need| _ = self.requested.shift(need, state));
         Ok(())
     }
 
@@ -323,15 +352,15 @@ impl Assembly {
         }
         // A waiting parent pins it, or this assembly does.
         if let Err(error) = self.store.put_opened(blob, node, self.purpose) {
-            self.needs.entry(blob.id).and_modify(|need| need.state = State::Requested);
+            self.needs.entry(blob.id).and_modify(|need| _ = self.requested.shift(need, State::Requested));
             return Err(error);
         }
         self.stored(blob.id)
     }
 
     fn stored(&mut self, id: BlobId) -> Result<()> {
-        let Some(need) = self.needs.remove(&id) else { return Ok(()) };
-        if let State::Waiting { memory_bytes, .. } = need.state {
+        let Some(mut need) = self.needs.remove(&id) else { return Ok(()) };
+        if let State::Waiting { memory_bytes, .. } = self.requested.shift(&mut need, State::Wanted) {
             self.waiting_bytes -= memory_bytes;
         }
         let mut result = Ok(());

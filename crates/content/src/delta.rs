@@ -4,6 +4,8 @@
 //! those of other files. That is why this is not zstd's own patch format; `journal/deltas.md` has
 //! the figures for both.
 
+use std::ops::Range;
+
 use memchr::memmem;
 use serde::{Deserialize, Serialize};
 
@@ -90,8 +92,9 @@ fn find_block(old: &[u8], new: &[u8], at: usize) -> Option<usize> {
 
 impl Delta {
     /// Describes `new` as `old` with some bytes overwritten, which needs no index. `None` if samples show
-    /// that bytes have moved, or there are too few to be worth the haste.
-    pub(crate) fn in_place(old: &[u8], new: &[u8]) -> Option<Self> {
+    /// that bytes have moved, or there are too few to be worth the haste. The receiver's old bytes have
+    /// `skipped` more at their start.
+    pub(crate) fn in_place(skipped: usize, old: &[u8], new: &[u8]) -> Option<Self> {
         if new.len() < 2 * SAMPLE_EVERY_BYTES {
             return None;
         }
@@ -117,7 +120,7 @@ impl Delta {
             if !is_new(inserted) {
                 return None;
             }
-            let jump = if delta.steps.is_empty() { shift as i32 } else { 0 };
+            let jump = if delta.steps.is_empty() { shift as i32 + skipped as i32 } else { 0 };
             delta.steps.push(Step { insert: inserted.len() as u32, jump, copy: (behind + ahead) as u32 });
             delta.new.extend_from_slice(inserted);
             at += ahead;
@@ -160,8 +163,11 @@ impl Delta {
         delta
     }
 
-    /// The bytes that it describes, or `None` if it is malformed.
-    pub(crate) fn apply(&self, old: &[u8]) -> Option<Vec<u8>> {
+    /// The bytes that it describes, or `None` if it is malformed. `copy` appends a range of the old bytes, or fails.
+    pub(crate) fn apply_with(
+        &self,
+        mut copy: impl FnMut(Range<usize>, &mut Vec<u8>) -> Option<()>,
+    ) -> Option<Vec<u8>> {
         let mut bytes = Vec::with_capacity(self.plain_bytes());
         let (mut new, mut old_done) = (self.new.as_slice(), 0_usize);
         for step in &self.steps {
@@ -169,17 +175,21 @@ impl Delta {
             let from = (old_done + inserted.len()).checked_add_signed(step.jump as isize)?;
             (new, old_done) = (rest, from + step.copy as usize);
             bytes.extend_from_slice(inserted);
-            bytes.extend_from_slice(old.get(from..old_done)?);
-            if bytes.len() > MAX_BLOB_BYTES {
+            if bytes.len() + step.copy as usize > MAX_BLOB_BYTES {
                 return None;
             }
+            copy(from..old_done, &mut bytes)?;
         }
         bytes.extend_from_slice(new);
         (bytes.len() <= MAX_BLOB_BYTES).then_some(bytes)
     }
 
+    pub(crate) fn apply(&self, old: &[u8]) -> Option<Vec<u8>> {
+        self.apply_with(|range, bytes| old.get(range).map(|old| bytes.extend_from_slice(old)))
+    }
+
     /// Whether it needs any old bytes.
-    pub fn copies(&self) -> bool {
+    pub(crate) fn copies(&self) -> bool {
         !self.steps.is_empty()
     }
 
@@ -238,12 +248,12 @@ mod tests {
                 let start = random.random_range(0..new.len() - 3000);
                 random.fill(&mut new[start..start + 3000]);
             }
-            let delta = Delta::in_place(&old, &new);
+            let delta = Delta::in_place(0, &old, &new);
             assert!(delta.as_ref().is_none_or(|delta| delta.apply(&old).unwrap() == new), "round {round}");
             if alphabet == 255 {
                 assert!(delta.unwrap().size_bytes() <= before + 9200, "round {round}");
-                assert_eq!(Delta::in_place(&old, &[&old[..30_000], &old[30_001..]].concat()), None);
-                assert!(!Delta::in_place(&[], &new).unwrap().copies());
+                assert_eq!(Delta::in_place(0, &old, &[&old[..30_000], &old[30_001..]].concat()), None);
+                assert!(!Delta::in_place(0, &[], &new).unwrap().copies());
             }
         }
     }

@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::ops::{ControlFlow, Range};
 
+use bytes::Bytes;
 use hawser_model::Content;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,11 @@ const WHOLE_BASE_BYTES: u64 = 256 << 10;
 
 /// Ranges are counted in these, which is as precise as they need be and makes them short to send.
 const UNIT_BYTES: u64 = 4 << 10;
+
+/// How far a range reaches to each side of where a blob of this size is expected.
+fn margin_bytes(size: u64) -> u64 {
+    size / 8 + 2 * UNIT_BYTES
+}
 
 /// The most subtrees of a base whose offsets are kept in memory: those of its first 64 GB or so.
 const MAX_MAPPED: usize = 1 << 20;
@@ -56,6 +62,69 @@ impl Hint {
         let ranges = if self.ranges.is_empty() { &whole } else { self.ranges.as_slice() };
         ranges.iter().map(|&(start, length)| offset(start)..offset(start.saturating_add(length))).collect()
     }
+
+    /// The ranges that a chunk's delta copies from, as if they were joined.
+    fn chunk_ranges(&self) -> Vec<Range<u64>> {
+        let clip =
+            |range: Range<u64>| range.start..range.end.min(range.start.saturating_add(MAX_RANGE_BYTES));
+        self.ranges().into_iter().map(clip).collect()
+    }
+
+    /// If a chunk of `size` bytes is expected in one place only: that range, and the part without its margins.
+    fn only_place(&self, size: u64) -> Option<(Range<u64>, Range<u64>)> {
+        let (&[(start, length)], range) = (self.ranges.as_slice(), self.chunk_ranges().pop()?) else {
+            return None;
+        };
+        let (margin, end) =
+            (margin_bytes(size) + UNIT_BYTES, start.checked_add(length)?.checked_mul(UNIT_BYTES)?);
+        let start = if start == 0 { 0 } else { range.start.checked_add(margin)? };
+        let middle = start..end.checked_sub(margin)?.min(range.end);
+        (!middle.is_empty()).then_some((range, middle))
+    }
+}
+
+/// Reads the chunks of a base only as they are needed, and each once. They are not hashed, since the blob that
+/// is made of them will be, nor cached, since a long file would push out what people are reading.
+struct BaseReader<'a> {
+    store: &'a Store,
+    base: Content,
+    /// By their offsets.
+    chunks: Vec<(u64, Bytes)>,
+}
+
+impl BaseReader<'_> {
+    /// The chunk that has the byte at `offset`, which is inside the file, and where it begins.
+    fn chunk(&mut self, offset: u64) -> Result<(u64, Bytes)> {
+        let has_it = |(start, bytes): &&(u64, Bytes)| (*start..start + bytes.len() as u64).contains(&offset);
+        if let Some(chunk) = self.chunks.iter().rfind(has_it) {
+            return Ok(chunk.clone());
+        }
+        let leaf = self.store.leaf(self.base, offset)?;
+        let chunk = (leaf.offset, self.store.chunk_unhashed(leaf.child)?);
+        self.chunks.push(chunk.clone());
+        Ok(chunk)
+    }
+
+    fn append(&mut self, Range { mut start, end }: Range<u64>, to: &mut Vec<u8>) -> Result<()> {
+        while start < end {
+            let (offset, chunk) = self.chunk(start)?;
+            let part = &chunk[(start - offset) as usize..chunk.len().min((end - offset) as usize)];
+            to.extend_from_slice(part);
+            start += part.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Appends a part of the joined `ranges`.
+    fn append_part(&mut self, ranges: &[Range<u64>], part: Range<usize>, to: &mut Vec<u8>) -> Result<bool> {
+        let (mut start, mut end) = (part.start as u64, part.end as u64);
+        for range in ranges {
+            let length = range.end - range.start;
+            self.append(range.start + start.min(length)..range.start + end.min(length), to)?;
+            (start, end) = (start.saturating_sub(length), end.saturating_sub(length));
+        }
+        Ok(end == 0)
+    }
 }
 
 impl Store {
@@ -68,17 +137,52 @@ impl Store {
     /// Like [`Self::describe`], in a tenth of the time if bytes were only overwritten or all are new.
     /// It may miss a few kilobytes that the two have in common.
     pub fn describe_in_haste(&self, blob: &Blob, hint: Option<&Hint>) -> Result<Described> {
-        let old = hint.and_then(|hint| self.hinted_bytes(hint, blob.level).ok()).unwrap_or_default();
         let plain = blob.plain()?;
-        let in_place = (blob.level == 0).then(|| Delta::in_place(&old, &plain)).flatten();
-        Ok(Described { level: blob.level, delta: in_place.unwrap_or_else(|| Delta::between(&old, &plain)) })
+        let old = || hint.and_then(|hint| self.hinted_bytes(hint, blob.level).ok()).unwrap_or_default();
+        let delta = match hint
+            .filter(|_| blob.level == 0)
+            .and_then(|hint| self.likeliest_bytes(hint, plain.len() as u64))
+        {
+            _ if blob.level > 0 => Delta::between(&old(), &plain),
+            Some((skipped, likeliest)) => {
+                Delta::in_place(skipped, &likeliest, &plain).unwrap_or_else(|| Delta::between(&old(), &plain))
+            }
+            None => {
+                let old = old();
+                Delta::in_place(0, &old, &plain).unwrap_or_else(|| Delta::between(&old, &plain))
+            }
+        };
+        Ok(Described { level: blob.level, delta })
+    }
+
+    /// Those of the hinted bytes that are in the chunks at the hint's only place, and how many come before them.
+    fn likeliest_bytes(&self, hint: &Hint, size: u64) -> Option<(usize, Vec<u8>)> {
+        let (range, middle) = hint.only_place(size)?;
+        let mut reader = BaseReader { store: self, base: hint.base, chunks: Vec::new() };
+        let ((start, _), (last, chunk)) =
+            (reader.chunk(middle.start).ok()?, reader.chunk(middle.end - 1).ok()?);
+        let (start, end) = (start.max(range.start), range.end.min(last + chunk.len() as u64));
+        let mut bytes = Vec::with_capacity((end - start) as usize);
+        reader.append(start..end, &mut bytes).ok()?;
+        Some(((start - range.start) as usize, bytes))
     }
 
     /// The blob that was described in answer to `hint`, checked against `id`.
     pub fn reconstruct(&self, id: BlobId, described: &Described, hint: Option<&Hint>) -> Result<Checked> {
         let Described { level, delta } = described;
-        let old = hint.filter(|_| delta.copies()).map(|hint| self.hinted_bytes(hint, *level)).transpose()?;
-        let plain = delta.apply(&old.unwrap_or_default());
+        let plain = match hint.filter(|_| delta.copies()) {
+            None => delta.apply(&[]),
+            Some(hint) if *level > 0 => delta.apply(&self.hinted_bytes(hint, *level)?),
+            Some(hint) => {
+                let mut reader = BaseReader { store: self, base: hint.base, chunks: Vec::new() };
+                let (ranges, mut read) = (hint.chunk_ranges(), Ok(true));
+                let plain = delta.apply_with(|part, bytes| {
+                    read = reader.append_part(&ranges, part, bytes);
+                    matches!(read, Ok(true)).then_some(())
+                });
+                read.map(|_| plain)?
+            }
+        };
         let plain = plain.ok_or(Error::Invalid { blob: id, reason: "its delta is malformed" })?;
         Checked::seal(id, *level, plain.into())
     }
@@ -208,7 +312,7 @@ impl Base {
             offset.saturating_sub(before.new) as f64 / after.new.saturating_sub(before.new).max(1) as f64;
         let mut starts = [early, late, (early as f64 + (late as f64 - early as f64) * share) as u64];
         starts.sort();
-        let margin = size / 8 + 2 * UNIT_BYTES;
+        let margin = margin_bytes(size);
         for start in starts {
             let end = start.saturating_add(size).saturating_add(margin).div_ceil(UNIT_BYTES);
             let start = start.saturating_sub(margin) / UNIT_BYTES;

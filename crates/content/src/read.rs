@@ -75,7 +75,7 @@ impl Store {
         leaf.bytes_from(self.node(leaf.child)?, offset)
     }
 
-    fn leaf(&self, content: Content, offset: u64) -> Result<Placed> {
+    pub(crate) fn leaf(&self, content: Content, offset: u64) -> Result<Placed> {
         Ok(self.path(content, offset)?.pop().expect("a path has at least its root"))
     }
 

@@ -2,18 +2,24 @@
 
 use std::collections::HashSet;
 use std::ops::ControlFlow;
+use std::thread;
 
 use hawser_model::Content;
 
 use crate::blob::Node;
 use crate::list::Child;
 use crate::read::Step;
+use crate::record::Location;
 use crate::{BlobId, Error, Result, Store, list};
 
 const PAGE_ENTRIES: usize = 64;
 
 /// What a seek is worth, so that many small blobs do not take all of the disk's time.
 const LEAST_BYTES: u64 = 16 << 10;
+
+/// The chunks of a file this large are read by so many threads. It is not shown until they have been.
+const SHARED_READ_FROM_BYTES: u64 = 64 << 20;
+const READERS: usize = 4;
 
 /// What one call of [`Store::scrub`] has read.
 #[derive(Clone, Debug, Default)]
@@ -68,14 +74,13 @@ impl Store {
                 _ if list::zeros(id).is_some() => self.node_once(child).map(|_| true)?,
                 None => false,
                 Some(location) if self.0.packs.is_remote(location.at.pack) => true,
-                Some(location)
-                    if location.level == 0
-                        && self.sound_copy(id)?.is_some_and(|it| it.plain_len() == Some(size)) =>
-                {
-                    true
-                }
+                Some(location) if location.level == 0 && self.is_sound_chunk(child)? => true,
                 Some(_) if !opened.insert((id, size)) => true,
                 Some(_) => match self.node_once(child) {
+                    Ok(Node::List(list)) if list.level() == 1 && content.size >= SHARED_READ_FROM_BYTES => {
+                        stack.extend(self.doubtful_among(list.children()).into_iter().rev());
+                        true
+                    }
                     Ok(Node::List(list)) => {
                         stack.extend(list.children().iter().rev());
                         true
@@ -91,6 +96,28 @@ impl Store {
             }
         }
         Ok(bad)
+    }
+
+    fn is_sound_chunk(&self, Child { id, size }: Child) -> Result<bool> {
+        Ok(self.sound_copy(id)?.is_some_and(|it| it.plain_len() == Some(size)))
+    }
+
+    /// All of `chunks` but those that are on this disk and sound.
+    fn doubtful_among(&self, chunks: &[Child]) -> Vec<Child> {
+        let is_sound = |chunk: Child| {
+            let is_local = |found: Location| found.level == 0 && !self.0.packs.is_remote(found.at.pack);
+            self.locate(chunk.id).is_ok_and(|found| found.is_some_and(is_local))
+                && self.is_sound_chunk(chunk).unwrap_or(false)
+        };
+        let doubtful = |part: &[Child]| Vec::from_iter(part.iter().copied().filter(|&it| !is_sound(it)));
+        thread::scope(|scope| {
+            let start = |part| (part, thread::Builder::new().spawn_scoped(scope, move || doubtful(part)));
+            let readers = Vec::from_iter(chunks.chunks(chunks.len().div_ceil(READERS)).map(start));
+            let found = readers.into_iter().map(|(part, reader)| {
+                reader.ok().and_then(|reader| reader.join().ok()).unwrap_or_else(|| part.to_vec())
+            });
+            found.flatten().collect()
+        })
     }
 
     /// Whether any blob of `content` is known to be damaged. It reads no chunk but a root.

@@ -207,6 +207,15 @@ impl Store {
         Self::fitting(child, || self.load(child.id))
     }
 
+    /// A chunk's bytes, checked only against their record's checksum and their size.
+    pub(crate) fn chunk_unhashed(&self, child: Child) -> Result<bytes::Bytes> {
+        let read = || self.get(child.id)?.plain().map(Node::Chunk);
+        match Self::fitting(child, || self.0.cache.get(&child.id).map_or_else(read, Ok))? {
+            Node::Chunk(bytes) => Ok(bytes),
+            Node::List(_) => Err(Error::Invalid { blob: child.id, reason: "it is not a chunk" }),
+        }
+    }
+
     fn fitting(child: Child, load: impl FnOnce() -> Result<Node>) -> Result<Node> {
         let node = list::zeros(child.id).map_or_else(load, |zeros| Ok(zeros.node.clone()))?;
         if node.size() != child.size {

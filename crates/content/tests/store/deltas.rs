@@ -52,6 +52,34 @@ fn every_kind_of_edit_costs_about_its_new_bytes() {
 }
 
 #[test]
+fn deltas_made_in_haste_cost_little_more() {
+    let ((_a, from), (_b, to)) = (new_store(), new_store());
+    let old = noise(1, 8 * MIB);
+    let base = from.save(&old).unwrap().content;
+    to.save(&old).unwrap();
+    let mut overwritten = old.clone();
+    for (seed, piece) in overwritten.chunks_exact_mut(37 * KIB).enumerate() {
+        piece[..4 * KIB].copy_from_slice(&noise(seed as u64 + 9, 4 * KIB));
+    }
+    let inserted = [&old[..MIB], &noise(2, 300 * KIB), &old[MIB..]].concat();
+    let drifting = old.chunks(30 * KIB).flat_map(|piece| [piece, b"+1234567890"].concat()).collect();
+    for (new, new_bytes) in [(overwritten, 8 * MIB * 4 / 37), (inserted, 300 * KIB), (drifting, 60 * KIB)] {
+        let content = from.save(&new).unwrap().content;
+        let mut assembly = Assembly::new(&to, content, Purpose::Save).unwrap().based_on(base);
+        let mut cost = 0;
+        while let Some(id) = assembly.request(1, 1).pop() {
+            let hint = assembly.hint(id);
+            let described = from.describe_in_haste(&from.get(id).unwrap(), hint.as_ref()).unwrap();
+            cost += codec::encode(&described).len();
+            assembly.accept_checked(&to.reconstruct(id, &described, hint.as_ref()).unwrap()).unwrap();
+        }
+        assert!(cost <= new_bytes * 103 / 100 + 8 * KIB, "{cost} for {new_bytes}");
+        assert_eq!(assembly.requested_bytes(), 0);
+        assert_reads(&to, content, &new);
+    }
+}
+
+#[test]
 fn a_sender_without_the_base_sends_whole_blobs() {
     let ((_a, from), (_b, to)) = (new_store(), new_store());
     let mut bytes = noise(1, 10 * KIB);

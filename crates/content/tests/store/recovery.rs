@@ -147,6 +147,19 @@ fn an_index_that_is_made_again_keeps_the_rest_of_a_file_with_a_bad_chunk() {
 }
 
 #[test]
+fn damage_is_found_in_a_file_that_several_threads_read() {
+    let (dir, store) = new_store();
+    let content = store.save(&noise(8, 65 * MIB)).unwrap().content;
+    store.sync().unwrap();
+    assert_eq!(store.find_damage_in(content).unwrap(), []);
+    let pack = packs(dir.path()).remove(0);
+    (1..=9).for_each(|n| flip(&pack, n * 300 * KIB));
+    let mut found = store.find_damage_in(content).unwrap();
+    found.sort();
+    assert_eq!((found.len(), found), (9, store.verify(content).unwrap()));
+}
+
+#[test]
 fn a_copy_does_without_a_chunk_that_nobody_has_until_it_is_repaired() {
     let ((_a, from), (dir, store)) = (new_store(), new_store());
     let bytes = noise(9, 2 * MIB);
