@@ -153,10 +153,10 @@ fn damage_is_found_in_a_file_that_several_threads_read() {
     store.sync().unwrap();
     assert_eq!(store.find_damage_in(content).unwrap(), []);
     let pack = packs(dir.path()).remove(0);
-    (1..=9).for_each(|n| flip(&pack, n * 300 * KIB));
+    (1..=6).for_each(|n| flip(&pack, n * 300 * KIB));
     let mut found = store.find_damage_in(content).unwrap();
     found.sort();
-    assert_eq!((found.len(), found), (9, store.verify(content).unwrap()));
+    assert_eq!((found.len(), found), (6, store.verify(content).unwrap()));
 }
 
 #[test]

@@ -41,7 +41,7 @@ pub enum Effort {
     Strong,
     /// Of zstd. Deltas are made in haste.
     Level(i32),
-    /// The same at level 1, and a large blob that has no delta goes as it is stored, which spares both ends.
+    /// The same at level 2, and a large blob that has no delta goes as it is stored, which spares both ends.
     Least,
 }
 
@@ -182,7 +182,7 @@ impl Parceller {
             _ if self.way == Way::Express => (true, EXPRESS),
             Effort::Strong => (false, if self.is_large() { STRONG } else { STRONG_START }),
             Effort::Level(level) => (true, Strength::quick(level)),
-            Effort::Least => (true, Strength::quick(1)),
+            Effort::Least => (true, Strength::quick(2)),
         };
         let outlines = if outlines.is_empty() { Vec::new() } else { codec::encode(&outlines) };
         let [for_text, for_noise] = Stream::for_new_bytes(is_quick);

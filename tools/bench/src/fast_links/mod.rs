@@ -17,7 +17,7 @@ use clap::ValueEnum;
 use hawser_lab::{Link, Profile, Schedule, Site};
 
 use crate::catch_up::people::{self, Experience};
-use crate::measure::{confine, each_at_once, peak_memory_mb, processor_seconds};
+use crate::measure::{confine, each_at_once, peak_memory_mb, poll, processor_seconds};
 use crate::testbed::{Cost, System, Testbed};
 use crate::{Run, files};
 use work::Kind;
@@ -32,6 +32,9 @@ const MAX_UNITS: f64 = 2000.0;
 
 /// After this long the sites have given their link up, and with it what they knew of its rate.
 const LEAST_CUT: Duration = Duration::from_secs(12);
+
+/// The transfer counts as begun once the vessel has received this much. Until then the sites are mostly dialling.
+const FIRST_BYTES: u64 = 4000;
 
 /// How long people are timed before the link returns.
 const QUIET: Duration = Duration::from_secs(15);
@@ -173,9 +176,18 @@ impl Case<'_> {
         let ((), quiet) = self.with_people(&bed, "quiet", rest)?;
         let used = || SITES.map(|site| processor_seconds(lab, site).unwrap_or(f64::NAN));
         let before = used();
+        let mut dialling = None;
         let (Cost { wire_bytes, seconds }, busy) = self.with_people(&bed, "busy", || {
             lab.reshape(SITES[1], self.line.schedule(self.run.seed))?;
-            bed.cost(|| bed.heal().and_then(|()| bed.deliver_all()))
+            let received = || lab.wire(SITES[1]).received_bytes;
+            bed.cost(|| {
+                let enough = received() + FIRST_BYTES;
+                bed.heal()?;
+                thread::scope(|scope| {
+                    scope.spawn(|| dialling = poll(LEAST_CUT, || Ok(received() > enough)).ok().flatten());
+                    bed.deliver_all()
+                })
+            })
         })?;
         let after = used();
         lab.cut(SITES[1])?;
@@ -187,6 +199,7 @@ impl Case<'_> {
         let (floor, bytes) = ((floor + 1) as f64 / 1e3, wire_bytes as f64 / floor_bytes);
         let mut details = format!("{} {}: {seconds:.2} s", name(&self.kind), name(&self.line));
         details += &format!(", floor {floor:.2} s, bytes {bytes:.3}");
+        details += &format!(", begun at {:.2} s", dialling.map_or(f64::NAN, |time| time.as_secs_f64()));
         if is_hawser {
             let [sender, receiver] = [0, 1].map(|side| after[side] - before[side]);
             let memory = [peak_memory_mb(lab, SITES[0])?, peak_memory_mb(lab, SITES[1])?];

@@ -25,7 +25,15 @@ impl Strength {
     /// For content, when [`STRONG`] is too slow. From level 12 down to 3 it is 7 to 50 times as fast, for
     /// a tenth to a quarter more bytes.
     pub(crate) const fn quick(level: i32) -> Self {
-        Self::new(level, 22, if level > 6 { 20 } else { 18 })
+        Self::new(
+            level,
+            22,
+            match level {
+                7.. => 20,
+                4.. => 18,
+                _ => 16,
+            },
+        )
     }
 }
 
