@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
@@ -27,28 +27,36 @@ const REST_AFTER: Duration = Duration::from_secs(30);
 const HELPER_RESTS_AFTER: Duration = Duration::from_secs(3);
 const TICK: Duration = Duration::from_secs(1);
 
-/// The processors for content. The links that want more than one maker share them evenly.
-pub struct Pool {
-    hands: usize,
-    /// Each of those links holds a clone.
-    claims: Arc<()>,
+/// How much less the threads that compress count for than all others.
+const NICENESS: i32 = 10;
+
+/// How many threads one link may keep busy, in either direction. The node's processors can change while it runs.
+pub fn hands() -> usize {
+    let processors = std::thread::available_parallelism().map_or(1, usize::from);
+    processors.saturating_sub(SPARED_PROCESSORS).clamp(2, MAX_MAKERS)
 }
 
+/// Does `work`, which must take no lock, on a thread that gives way to saves and to the network. Otherwise a
+/// link that is short of processors would seem full, and be compressed harder still.
+pub fn giving_way<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    static THREADS: LazyLock<Option<rayon::ThreadPool>> = LazyLock::new(|| {
+        let builder = rayon::ThreadPoolBuilder::new().num_threads(hands()).thread_name(|_| "compress".into());
+        // On Linux this is for the calling thread alone.
+        builder.start_handler(|_| _ = rustix::process::nice(NICENESS)).build().ok()
+    });
+    match &*THREADS {
+        Some(threads) => threads.install(work),
+        None => work(),
+    }
+}
+
+/// The links that want more than one maker. Each holds a clone, and they share the hands evenly.
+#[derive(Clone, Default)]
+pub struct Pool(Arc<()>);
+
 impl Pool {
-    pub fn new() -> Self {
-        let processors = std::thread::available_parallelism().map_or(1, usize::from);
-        Self {
-            hands: processors.saturating_sub(SPARED_PROCESSORS).clamp(2, MAX_MAKERS),
-            claims: Arc::new(()),
-        }
-    }
-
-    pub fn hands(&self) -> usize {
-        self.hands
-    }
-
-    fn share(&self) -> usize {
-        self.hands.div_ceil((Arc::strong_count(&self.claims) - 1).max(1))
+    fn share(&self, hands: usize) -> usize {
+        hands.div_ceil((Arc::strong_count(&self.0) - 1).max(1))
     }
 }
 
@@ -68,7 +76,7 @@ pub trait Orders {
 
 pub struct Crew<'a> {
     pool: &'a Pool,
-    claim: Option<Arc<()>>,
+    claim: Option<Pool>,
     gearbox: Gearbox,
     /// By number, those that are not at work, and when they last were.
     idle: Vec<Option<(Supplier, Instant)>>,
@@ -77,7 +85,7 @@ pub struct Crew<'a> {
 
 impl<'a> Crew<'a> {
     pub fn new(pool: &'a Pool, hire: impl Fn(u8) -> Supplier) -> Self {
-        let idle = (0..pool.hands).map(|number| Some((hire(number as u8), Instant::now()))).collect();
+        let idle = (0..hands()).map(|number| Some((hire(number as u8), Instant::now()))).collect();
         Self { pool, claim: None, gearbox: Gearbox::default(), idle, ready: VecDeque::new() }
     }
 
@@ -85,8 +93,8 @@ impl<'a> Crew<'a> {
     pub async fn run(mut self, orders: &impl Orders, lane: &LaneSender) -> Result<Infallible, FetchError> {
         let (mut making, mut has_room, mut then) = (FuturesUnordered::new(), false, Instant::now());
         loop {
-            self.claim = self.gearbox.wants_help().then(|| Arc::clone(&self.pool.claims));
-            let makers = self.pool.share();
+            self.claim = self.gearbox.wants_help().then(|| self.pool.clone());
+            let makers = self.pool.share(self.idle.len());
             let may_rest = self.rest_the_idle(makers)?;
             if let Some(mut supplied) = self.ready.pop_front_if(|_| has_room) {
                 let message = supplied.message.take().unwrap_or_default();
@@ -101,6 +109,7 @@ impl<'a> Crew<'a> {
                 && let Some((mut supplier, _)) = self.idle[..makers].iter_mut().find_map(Option::take)
             {
                 supplier.parceller.set(self.gearbox.effort(), self.gearbox.parcel_bytes());
+                supplier.parceller.gives_way = self.gearbox.has_choice();
                 making.push(orders.make(supplier));
             }
             let state = match has_room {

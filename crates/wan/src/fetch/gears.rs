@@ -93,6 +93,11 @@ impl Gearbox {
         self.gear > 0
     }
 
+    /// Whether several makers are compressing harder than they must.
+    pub fn has_choice(&self) -> bool {
+        (1..EASIEST).contains(&self.gear)
+    }
+
     /// How many parcels may be begun and not sent, besides the one that the link has room for.
     pub fn lead(&self, makers: usize) -> usize {
         if self.wants_help() { self.sent.len().min(2 * makers) } else { 0 }

@@ -10,11 +10,17 @@ use hawser_site::{BytesError, blocking};
 use tokio::sync::mpsc;
 
 use super::Shared;
+use super::class::Class;
 use super::driver::Input;
 use super::puller::Arrival;
 
 /// The site cuts a batch into commands that no local save queues long behind.
-const MAX_BATCH: usize = 512;
+const MAX_BATCH: usize = 1024;
+
+/// Each landing takes a turn from the log's intake, however small. So a backlog's begin no more often than this,
+/// unless they are large.
+const GATHER_FOR: Duration = Duration::from_millis(30);
+
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// The longest that a version waits for a repair before all of it is read again.
@@ -54,6 +60,8 @@ async fn secure(
 async fn land(shared: &Shared, mut secured: mpsc::UnboundedReceiver<Arrival>) {
     let mut batch = Vec::new();
     while secured.recv_many(&mut batch, MAX_BATCH).await > 0 {
+        let next = tokio::time::Instant::now() + GATHER_FOR;
+        let is_backlog = Class::BY_SIZE.contains(&batch[0].class);
         let versions: Vec<_> = batch.iter().map(|arrival| arrival.wanted.seen).collect();
         if let Err(refusal) = shared.site.land(&versions).await {
             tracing::error!(%refusal, "fetched content could not be landed");
@@ -61,6 +69,9 @@ async fn land(shared: &Shared, mut secured: mpsc::UnboundedReceiver<Arrival>) {
         }
         shared.landed.send_replace(());
         shared.tell(Input::Landed(batch.drain(..).map(|arrival| arrival.wanted).collect()));
+        if is_backlog && secured.len() < MAX_BATCH / 4 {
+            tokio::time::sleep_until(next).await;
+        }
     }
 }
 

@@ -171,11 +171,11 @@ impl Link<'_> {
     }
 
     async fn rebuild_all(&self, mut batches: mpsc::Receiver<Admitted>) -> Ended {
-        let mut rebuilding = FuturesOrdered::new();
+        let (mut rebuilding, hands) = (FuturesOrdered::new(), super::crew::hands());
         loop {
             tokio::select! {
                 Some(rebuilt) = rebuilding.next() => self.shared.tell(rebuilt),
-                batch = batches.recv(), if rebuilding.len() < self.shared.pool.hands() => {
+                batch = batches.recv(), if rebuilding.len() < hands => {
                     rebuilding.push_back(self.rebuild(batch.ok_or(LinkClosed)?));
                 }
             }

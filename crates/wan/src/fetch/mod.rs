@@ -94,7 +94,7 @@ impl Fetcher {
             inbox: inbox.into(),
             room: Semaphore::new(MAX_INPUTS).into(),
             unstored: Semaphore::new(MAX_UNSTORED).into(),
-            pool: crew::Pool::new(),
+            pool: crew::Pool::default(),
             landed: watch::Sender::new(()),
             is_seeking: false.into(),
             began: Instant::now(),

@@ -9,6 +9,7 @@ use hawser_model::codec;
 
 use super::FetchError;
 use super::class::Way;
+use super::crew::giving_way;
 use super::message::{Answer, MAX_MESSAGE_BYTES, Outline, Parcel, Texture, Ticket};
 use crate::log::wire::compress::{EXPRESS, LIGHT, Packer, REPEATS, STRONG, STRONG_START, Strength, Unpacker};
 
@@ -65,6 +66,8 @@ impl Stream {
 }
 
 pub struct Parceller {
+    /// Whether its text is compressed only with time that nothing else wants.
+    pub gives_way: bool,
     way: Way,
     maker: u8,
     effort: Effort,
@@ -93,7 +96,18 @@ impl Parceller {
     pub fn new(way: Way, maker: u8) -> Self {
         let (streams, ended, packed_bytes, last_ticket, open) = Default::default();
         let (effort, most_bytes) = (Effort::Strong, PARCEL_BYTES);
-        Self { way, maker, effort, most_bytes, streams, ended, packed_bytes, last_ticket, open }
+        Self {
+            gives_way: false,
+            way,
+            maker,
+            effort,
+            most_bytes,
+            streams,
+            ended,
+            packed_bytes,
+            last_ticket,
+            open,
+        }
     }
 
     pub fn way(&self) -> Way {
@@ -187,7 +201,11 @@ impl Parceller {
         let outlines = if outlines.is_empty() { Vec::new() } else { codec::encode(&outlines) };
         let [for_text, for_noise] = Stream::for_new_bytes(is_quick);
         let outlines = self.pack(Stream::Outlines, LIGHT, outlines)?;
-        let new = [self.pack(for_text, strength, text)?, self.pack(for_noise, REPEATS, noise)?];
+        let text = match self.gives_way && !text.is_empty() {
+            true => giving_way(|| self.pack(for_text, strength, text))?,
+            false => self.pack(for_text, strength, text)?,
+        };
+        let new = [text, self.pack(for_noise, REPEATS, noise)?];
         let [text, noise] = new.each_ref().map(Bytes::len);
         tracing::trace!(way = ?self.way, is_quick, plain, outlines = outlines.len(), text, noise, "parcel");
         let (maker, ended) = (self.maker, take(&mut self.ended));
@@ -304,6 +322,7 @@ mod tests {
                 assert!(opener.makers[number % 5 / 4].streams.iter().all(Option::is_none));
             }
             parceller.set(effort, PARCEL_BYTES);
+            parceller.gives_way = number % 2 == 0;
             parceller.add_blob(&store, ticket, blob.clone(), None);
             let message = parceller.close().unwrap();
             let is_quick = codec::decode::<Parcel>(&message).unwrap().is_quick;

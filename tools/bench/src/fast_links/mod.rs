@@ -6,7 +6,7 @@
 mod work;
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -17,8 +17,9 @@ use clap::ValueEnum;
 use hawser_lab::{Link, Profile, Schedule, Site};
 
 use crate::catch_up::people::{self, Experience};
-use crate::measure::{confine, each_at_once, peak_memory_mb, poll, processor_seconds};
+use crate::measure::{confine, each_at_once, peak_memory_mb, poll, processor_seconds, stage};
 use crate::testbed::{Cost, System, Testbed};
+use crate::workload::import;
 use crate::{Run, files};
 use work::Kind;
 
@@ -36,6 +37,9 @@ const LEAST_CUT: Duration = Duration::from_secs(12);
 /// The transfer counts as begun once the vessel has received this much. Until then the sites are mostly dialling.
 const FIRST_BYTES: u64 = 4000;
 
+/// Editing more small files than this allows would take minutes, and the rate is steady well before.
+const MAX_SMALL_UNITS: f64 = 1000.0;
+
 /// How long people are timed before the link returns.
 const QUIET: Duration = Duration::from_secs(15);
 
@@ -50,7 +54,7 @@ pub struct Arguments {
     /// Nodes at each site.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     nodes: u8,
-    /// Multiplies each backlog. At 1 its floor is 20 s, but it has at most 2 GB, or 60,000 small files.
+    /// Multiplies each backlog. At 1 its floor is 20 s, but it has at most 2 GB, or 30,000 small files.
     #[arg(long, default_value_t = 1.0)]
     size: f64,
     /// People save and open files at both sites meanwhile, and are timed against quiet.
@@ -113,7 +117,7 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     for &line in &arguments.links {
         let case = |(&kind, &floor_bytes_per_unit)| Case { run, arguments, kind, line, floor_bytes_per_unit };
         let cases = Vec::from_iter(floors.iter().map(case));
-        let fleets = each_at_once(&cases, Case::prepare)?;
+        let fleets = stage("preparing", || each_at_once(&cases, Case::prepare))?;
         // In port one fleet needs the whole machine. On slower links all are timed together.
         let alone = Mutex::new(());
         let figures = each_at_once(cases.iter().zip(fleets), |(case, fleet)| {
@@ -145,19 +149,30 @@ impl Case<'_> {
     fn prepare(&self) -> Result<Backlog> {
         let Self { run, arguments, .. } = self;
         let bytes = self.line.capacity(run.seed).nth((FLOOR_SECONDS * 1e3) as usize).unwrap_or_default();
-        let units = ((bytes / self.floor_bytes_per_unit).min(MAX_UNITS) * arguments.size).ceil();
+        let most = if self.kind == Kind::Small { MAX_SMALL_UNITS } else { MAX_UNITS };
+        let units = ((bytes / self.floor_bytes_per_unit).min(most) * arguments.size).ceil();
         let work = self.kind.make(run.seed, units as usize);
         let sites = SITES.map(|site| Site::new(site).nodes(arguments.nodes.into()));
         let bed = Testbed::start_in_port(run, sites.into())?;
         let root = bed.root(SITES[0]).join("work");
         fs::create_dir(&root)?;
-        files::write_all(&root, &work.before)?;
+        // An import is many times as quick as a mount, for small files.
+        let create = |new: &files::Files| match run.system == System::Hawser && self.kind == Kind::Small {
+            true => import(&run.hawser, &bed.lab.data_dir(SITES[0]), |tar| {
+                let add = |(path, bytes): (&PathBuf, &Vec<u8>)| {
+                    tar.file(&Path::new("work").join(path), Default::default(), bytes)
+                };
+                Ok(new.iter().try_for_each(add)?)
+            }),
+            false => files::write_all(&root, new),
+        };
+        create(&work.before)?;
         fs::write(bed.root(SITES[0]).join("notice"), "notice")?;
         bed.prepare()?;
         bed.deliver_all()?;
         bed.lab.cut(SITES[1])?;
         let cut = Instant::now();
-        work.carry_out(&root)?;
+        work.carry_out(&root, create)?;
         bed.prepare()?;
         thread::sleep(LEAST_CUT.saturating_sub(cut.elapsed()));
         Ok(Backlog { bed, expected: work.after, floor_bytes: units * self.floor_bytes_per_unit })

@@ -94,10 +94,14 @@ impl Kind {
 }
 
 impl Work {
-    /// Turns what was there before into what is there after.
-    pub fn carry_out(&self, root: &Path) -> Result<()> {
-        if self.kind != Kind::Edits {
-            return files::write_all(root, &self.after);
+    /// Turns what was there before into what is there after. `create` is given the new files.
+    pub fn carry_out(&self, root: &Path, create: impl FnOnce(&Files) -> Result<()>) -> Result<()> {
+        if self.before.is_empty() {
+            return create(&self.after);
+        } else if self.kind == Kind::Small {
+            let (edited, new) =
+                self.after.clone().into_iter().partition(|(path, _)| self.before.contains_key(path));
+            return create(&new).and_then(|()| files::write_all(root, &edited));
         }
         for (path, new) in &self.after {
             let file = File::options().write(true).open(root.join(path))?;
@@ -137,7 +141,7 @@ mod tests {
             let (dir, work) = (tempfile::tempdir().unwrap(), kind.make(1, 1));
             files::write_all(dir.path(), &work.before).unwrap();
             assert!(files::check_all(dir.path(), &work.after).is_err());
-            work.carry_out(dir.path()).unwrap();
+            work.carry_out(dir.path(), |new| files::write_all(dir.path(), new)).unwrap();
             files::check_all(dir.path(), &work.after).unwrap();
         }
     }
