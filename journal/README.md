@@ -50,6 +50,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [What a link costs while it has little to do](idle-links.md)
 - [Sending only what changed](deltas.md)
 - [Seeing through compressed formats](expanding.md)
+- [Keeping a fast link full](content-pipeline.md)
 - [Which bytes go first, and by which way](content-order-and-relaying.md)
 - [Hubs, and a tree among the offices](hubs.md)
 - [Where a catch-up's bytes go](catch-up-bytes.md)
