@@ -71,7 +71,7 @@ pub trait Orders {
     async fn make(&self, supplier: Supplier) -> Result<(Supplied, Supplier), FetchError>;
 
     /// That parcel is on its way.
-    fn handle_sent(&self, supplied: &Supplied);
+    fn handle_sent(&self, bytes: usize, supplied: &Supplied);
 }
 
 pub struct Crew<'a> {
@@ -98,9 +98,10 @@ impl<'a> Crew<'a> {
             let may_rest = self.rest_the_idle(makers)?;
             if let Some(mut supplied) = self.ready.pop_front_if(|_| has_room) {
                 let message = supplied.message.take().unwrap_or_default();
-                self.gearbox.handle_sent(message.len(), supplied.labour);
+                let bytes = message.len();
+                self.gearbox.handle_sent(bytes, supplied.labour);
                 lane.send(message.into()).await?;
-                orders.handle_sent(&supplied);
+                orders.handle_sent(bytes, &supplied);
                 has_room = false;
             }
             let has_asks = orders.has_asks();

@@ -40,8 +40,8 @@ const MAX_IN_MEMORY: usize = 64;
 /// The least time between two pieces of news.
 const NEWS_PAUSE: Duration = Duration::from_millis(100);
 
-/// How much may go express while the bulk lane stands still. The link always prefers the express
-/// lane, so without a bound a flood of small saves would starve all other content, and the log.
+/// How much more may go express than has gone by the bulk lane, which so keeps half of the link. The link always
+/// prefers the express lane, so without a bound small saves could starve all other content, and the log.
 const MAX_EXPRESS_LEAD_BYTES: usize = 128 << 10;
 
 /// That much may always go in this time. A trickle of saves must not wait for a bulk lane that has
@@ -68,7 +68,7 @@ struct Link<'a> {
     express_queued: Notify,
     bulk_queued: Notify,
     bulk: &'a LaneSender,
-    /// Sent express since the bulk lane last had room.
+    /// Sent express, and not yet matched by the bulk lane.
     express_lead_bytes: AtomicUsize,
     /// The peer has been told that something is lacking, and has had no news since.
     lacked: Notify,
@@ -230,15 +230,12 @@ impl Link<'_> {
 
     /// It has a maker of its own, and makes nothing ahead.
     async fn answer_express(&self, sender: &RequestSender) -> Ended {
-        let (mut supplier, mut gave_way) = (self.hire(Way::Express, 0), Instant::now());
+        let mut supplier = self.hire(Way::Express, 0);
         loop {
             while self.queue.lock().is_empty(Way::Express) {
                 self.express_queued.notified().await;
             }
-            if self.express_lead_bytes.load(Relaxed) >= MAX_EXPRESS_LEAD_BYTES {
-                let patience = EXPRESS_LEAD_EVERY.saturating_sub(gave_way.elapsed());
-                let _ = tokio::time::timeout(patience, self.bulk.ready()).await;
-                gave_way = Instant::now();
+            if !tokio::time::timeout(EXPRESS_LEAD_EVERY, self.give_way()).await.unwrap_or(false) {
                 self.express_lead_bytes.store(0, Relaxed);
             }
             let slot = sender.lane.ready().await?;
@@ -252,6 +249,18 @@ impl Link<'_> {
                 self.lacked.notify_one();
             }
         }
+    }
+
+    /// Waits while express is too far ahead. Returns `false` if that is because nothing else has been asked for.
+    async fn give_way(&self) -> bool {
+        while self.express_lead_bytes.load(Relaxed) >= MAX_EXPRESS_LEAD_BYTES {
+            if self.queue.lock().is_empty(Way::Bulk) {
+                let _ = self.bulk.ready().await;
+                return false;
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        true
     }
 
     /// The site may hold what this node does not: a save is only sure to be on a majority.
@@ -327,8 +336,9 @@ impl Orders for Link<'_> {
         Ok((supplied, supplier))
     }
 
-    fn handle_sent(&self, supplied: &Supplied) {
-        self.express_lead_bytes.store(0, Relaxed);
+    fn handle_sent(&self, bytes: usize, supplied: &Supplied) {
+        let _ =
+            self.express_lead_bytes.fetch_update(Relaxed, Relaxed, |lead| Some(lead.saturating_sub(bytes)));
         if supplied.lacked {
             self.lacked.notify_one();
         }
