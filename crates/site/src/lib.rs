@@ -33,7 +33,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant, SystemTime};
 
 use ::bytes::Bytes;
-use hawser_model::{NodeId, codec};
+use hawser_model::{NodeId, ObjectId, codec};
 use hawser_net::{Net, NodeAddr, Service};
 use hawser_replica::{Command, Refusal, Reply};
 use hawser_sitelog::{Handling, SiteLog, SubmitError};
@@ -59,6 +59,9 @@ pub use voters::RemoveError;
 /// Beyond this length each user's calls enter the site log one at a time, so that others never queue behind many of them.
 const LONG_RECORD_BYTES: usize = 64 << 10;
 
+/// How many opens are noted between two looks. More are a program that reads everything.
+const MAX_OPENED: usize = 1024;
+
 /// One node's handle on its site. Clones share everything; call [`Site::shutdown`] to stop it.
 #[derive(Clone)]
 pub struct Site(Arc<Shared>);
@@ -77,6 +80,8 @@ struct Shared {
     waiting: Arc<()>,
     /// By user. Held by a call on a [long record](LONG_RECORD_BYTES) while it is in the site log.
     long_calls: Mutex<HashMap<u32, Arc<tokio::sync::Mutex<()>>>>,
+    /// See [`Site::take_opened`].
+    opened: Mutex<Vec<(ObjectId, ObjectId)>>,
     stopwatch: stopwatch::Stopwatch,
     /// Its reading when a call from this node last took a name from a file.
     vacated_at: watch::Sender<Duration>,
@@ -90,6 +95,19 @@ impl Site {
     /// This node.
     pub fn node(&self) -> NodeId {
         self.0.node
+    }
+
+    /// Somebody has opened a file on this node.
+    pub fn note_opened(&self, item: &Item) {
+        let mut opened = self.0.opened.lock();
+        if opened.len() < MAX_OPENED {
+            opened.push((item.seen.object, item.place.parent));
+        }
+    }
+
+    /// The files that have been opened since the last call, each with its directory.
+    pub fn take_opened(&self) -> Vec<(ObjectId, ObjectId)> {
+        std::mem::take(&mut *self.0.opened.lock())
     }
 
     /// Waits until this node has caught up, and what it held before a restart has been released.

@@ -128,6 +128,7 @@ impl Site {
             jury,
             waiting: Arc::default(),
             long_calls: Default::default(),
+            opened: Default::default(),
             stopwatch: crate::stopwatch::Stopwatch::new(),
             vacated_at: Default::default(),
             remote_turn: Default::default(),

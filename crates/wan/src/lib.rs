@@ -114,6 +114,8 @@ enum Question {
     Recall(hawser_model::Content),
     /// The one that the gateway asks of them.
     Survey(uplink::Survey),
+    /// These files and folders have lately been used. It has no answer.
+    Used(Vec<ObjectId>, Vec<ObjectId>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -144,6 +146,13 @@ impl Wan {
 
     /// Acts as the gateway whenever this node leads its site. Returns when the site has shut down.
     pub async fn run(&self) {
+        tokio::select! {
+            () = self.serve() => {}
+            () = self.tell_of_usage() => {}
+        }
+    }
+
+    async fn serve(&self) {
         let Inner { site, net, config, gateway, twins, .. } = &*self.0;
         let wan = self.clone();
         net.serve(Service::Gateway, move |_, question| {
@@ -291,6 +300,11 @@ impl Wan {
             Question::Hurry(objects) => {
                 let fetcher = gateway()?.fetcher.clone();
                 tokio::time::timeout(QUESTION_LIMIT, fetcher.hurry(objects)).await.ok()?.map(Answer::Arrived)
+            }
+            Question::Used(files, folders) => {
+                let fetcher = gateway()?.fetcher.clone();
+                let _ = tokio::time::timeout(QUESTION_LIMIT, fetcher.prefer(files, folders)).await;
+                None
             }
             Question::Recall(content) => {
                 let fetcher = gateway()?.fetcher.clone();

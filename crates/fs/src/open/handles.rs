@@ -296,6 +296,7 @@ impl FileSystem {
         access: Access,
         Way { name, by_conflict_name, basis, read_before, unread, is_blind }: Way,
     ) -> Arc<Handle> {
+        self.0.site.note_opened(&state.item);
         let document = process.zip(name);
         let handle = |id| Handle {
             id,

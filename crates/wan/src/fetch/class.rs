@@ -18,6 +18,8 @@ pub enum Class {
     /// Up to 16 MiB.
     Medium,
     Large,
+    /// Of any size, in a long backlog, and lately used at the site that wants it.
+    Used,
 }
 
 /// How the asks of one class are answered.
@@ -39,8 +41,15 @@ pub enum Way {
 }
 
 impl Class {
-    pub const ALL: [Self; 6] =
-        [Self::Urgent, Self::FreshSmall, Self::FreshMedium, Self::Small, Self::Medium, Self::Large];
+    pub const ALL: [Self; 7] = [
+        Self::Urgent,
+        Self::FreshSmall,
+        Self::FreshMedium,
+        Self::Small,
+        Self::Medium,
+        Self::Large,
+        Self::Used,
+    ];
     pub const FRESH: [Self; 2] = [Self::FreshSmall, Self::FreshMedium];
     pub const BY_SIZE: [Self; 3] = [Self::Small, Self::Medium, Self::Large];
 
@@ -71,7 +80,7 @@ impl Class {
     /// fewer a long link would idle. Fresh saves are also limited by [bytes](super::fresh).
     pub fn max_jobs(self) -> usize {
         match self {
-            Self::Urgent => 1024,
+            Self::Urgent | Self::Used => 1024,
             Self::FreshSmall => 4096,
             Self::FreshMedium => 256,
             Self::Small => 8192,
@@ -84,6 +93,7 @@ impl Class {
     pub fn weight(self) -> u64 {
         match self {
             Self::Urgent => 32,
+            Self::Used => 8,
             Self::FreshMedium => 4,
             Self::Small => 2,
             Self::FreshSmall | Self::Medium | Self::Large => 1,
@@ -92,7 +102,7 @@ impl Class {
 
     pub fn order(self) -> Order {
         match self {
-            Self::Urgent | Self::FreshSmall | Self::Small | Self::Medium => Order::OldestFirst,
+            Self::Urgent | Self::FreshSmall | Self::Small | Self::Medium | Self::Used => Order::OldestFirst,
             Self::FreshMedium | Self::Large => Order::InTurn,
         }
     }

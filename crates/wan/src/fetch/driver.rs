@@ -42,6 +42,7 @@ pub enum Input {
     /// How the wants have changed, or `None` if that is not known.
     Changed(Option<Vec<Event>>, OwnedSemaphorePermit),
     Urgent(Vec<ObjectId>, oneshot::Sender<u64>, OwnedSemaphorePermit),
+    Used(Vec<ObjectId>, Vec<ObjectId>, OwnedSemaphorePermit),
     Landed(Vec<Wanted>),
     Rebuilt(Key, Content),
     Recall(Content, oneshot::Sender<Recalled>, OwnedSemaphorePermit),
@@ -159,6 +160,7 @@ impl Driver {
                 let _ = reply.send(puller.arrived_bytes(&objects));
                 puller.handle_urgent(objects);
             }
+            Input::Used(files, folders, _permit) => puller.handle_used(now, files, folders),
             Input::Recall(content, reply, _permit) => drop(reply.send(puller.handle_recall(now, content))),
             Input::Rebuilt(key, content) => puller.handle_rebuilt(key, content),
             Input::Arrived(reply) => drop(reply.send(puller.arrived_by_author())),

@@ -98,13 +98,19 @@ impl Fresh {
         self.horizon.merge(horizon);
     }
 
-    /// The class in which `wanted` passes the backlog, if it does.
+    /// Whether it was saved before link-up, or in a flood.
+    pub fn is_backlog(&self, wanted: &Wanted) -> bool {
+        let origin = wanted.seen.version.origin;
+        let flood = Person::of(wanted).and_then(|person| self.floods.get(&(person, origin)));
+        self.horizon.covers(origin, wanted.lamport) || flood.is_some_and(|last| age(wanted) <= *last)
+    }
+
+    /// The class in which `wanted` passes the backlog, if it does. The horizon takes no save out of its line.
     pub fn class_of(&self, wanted: &Wanted) -> Option<Class> {
-        let (person, origin) = (Person::of(wanted)?, wanted.seen.version.origin);
+        let person = Person::of(wanted)?;
         let is_waiting = |line: &Line| line.waiting.contains_key(&(age(wanted), wanted.seen.object));
-        let is_new = !self.horizon.covers(origin, wanted.lamport)
-            && self.floods.get(&(person, origin)).is_none_or(|last| age(wanted) > *last);
-        (is_new || self.lines.get(&person).is_some_and(is_waiting)).then_some(person.tier.class())
+        let is_fresh = !self.is_backlog(wanted) || self.lines.get(&person).is_some_and(is_waiting);
+        is_fresh.then_some(person.tier.class())
     }
 
     /// Returns what is backlog: `wanted` itself unless it is fresh, or else the saves that it has pushed out.

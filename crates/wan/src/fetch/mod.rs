@@ -28,6 +28,7 @@ mod supply;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod usage;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -142,6 +143,13 @@ impl Fetcher {
         let (reply, arrived) = oneshot::channel();
         self.0.tell(Input::Urgent(objects, reply, permit));
         arrived.await.ok()
+    }
+
+    /// See [`puller::Puller::handle_used`].
+    pub async fn prefer(&self, files: Vec<ObjectId>, folders: Vec<ObjectId>) {
+        if let Ok(permit) = Arc::clone(&self.0.room).acquire_owned().await {
+            self.0.tell(Input::Used(files, folders, permit));
+        }
     }
 
     /// See [`puller::Puller::handle_recall`].

@@ -24,6 +24,7 @@ fn saves_after_link_up_pass_the_backlog_both_ways_through_a_third_site() {
         }
     }
     lab.wait("bergen", &["--site", "oslo"], PATIENCE).unwrap();
+    eventually("the link's end", || lab.status("skarv").unwrap().peers.iter().all(|peer| !peer.connected));
     let cuts = [("oslo", "skarv"), ("skarv", "oslo")];
     lab.set_cuts(&cuts.map(|(from, to)| (from.to_owned(), to.to_owned()))).unwrap();
     for site in ["bergen", "skarv"] {
@@ -42,4 +43,27 @@ fn saves_after_link_up_pass_the_backlog_both_ways_through_a_third_site() {
         let incoming_bytes = lab.status(to).unwrap().incoming_bytes;
         assert!(incoming_bytes > BACKLOG_FILES * 20_000 / 2, "{to} lacks only {incoming_bytes} bytes");
     }
+}
+
+#[test]
+fn in_a_backlog_of_hours_the_folder_that_people_have_used_comes_first() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet_of(&["bergen", "skarv"]);
+    let (ashore, aboard) = (lab.mount("bergen"), lab.mount("skarv"));
+    fs::create_dir(ashore.join("engine")).unwrap();
+    fs::write(ashore.join("engine/manual"), "first").unwrap();
+    lab.wait("skarv", &[], PATIENCE).unwrap();
+    lab.cut("skarv").unwrap();
+    lab.reshape("skarv", Link::new(0.1, 100, 0.0)).unwrap();
+    fs::read(aboard.join("engine/manual")).unwrap();
+    for number in 0..1500 {
+        let name = if number == 1200 { "engine/notice".to_owned() } else { number.to_string() };
+        fs::write(ashore.join(name), noise(number, 30_000)).unwrap();
+    }
+    lab.heal("skarv").unwrap();
+    eventually("the notice", || aboard.join("engine/notice").exists());
+    assert!(fs::read(aboard.join("engine/notice")).unwrap() == noise(1200, 30_000));
+    assert!(fs::read_dir(aboard).unwrap().count() < 750);
 }

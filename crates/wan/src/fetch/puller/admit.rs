@@ -40,7 +40,7 @@ const MAX_URGENT: usize = 4096;
 pub(super) struct Intake {
     /// Objects whose wants may have changed since the last poll.
     changed: Vec<ObjectId>,
-    fresh: Fresh,
+    pub fresh: Fresh,
     /// Fresh saves that nobody could supply, and when to ask for them again.
     unsupplied: Vec<ObjectId>,
     retries: Sweep,
@@ -147,6 +147,8 @@ impl Puller {
             wants.of(settled).into_iter().for_each(|wanted| self.line_up(now, wanted));
         }
         self.admit_fresh(now, &idle, wants);
+        self.admit_used(now, wants);
+        self.admit_backlog(now, Class::Used, wants);
         for class in Class::BY_SIZE {
             self.sweep(now, class, wants);
             self.admit_backlog(now, class, wants);
@@ -164,7 +166,7 @@ impl Puller {
         }
     }
 
-    fn has_room(&self, class: Class) -> bool {
+    pub(super) fn has_room(&self, class: Class) -> bool {
         // Large files that have once crowded each other out would do so again.
         self.active[class]
             < if class == Class::Large && self.cramp.has_set_aside() { 1 } else { class.max_jobs() }
@@ -235,7 +237,10 @@ impl Puller {
                 let Some(wanted) = wants.still(wanted.seen) else { continue };
                 self.take_on(now, wanted, class);
                 // It waits for any earlier version that is on its way, and that must not wait for the backlog.
-                if self.jobs.get(&wanted.key()).is_some_and(|job| job.class == Class::Small) {
+                let is_behind = |job: &Job| {
+                    !job.class.is_fresh() && job.wanted.is_some_and(|it| it.class() == Class::Small)
+                };
+                if self.jobs.get(&wanted.key()).is_some_and(is_behind) {
                     self.hurry(wanted.key());
                 }
             }
@@ -246,7 +251,8 @@ impl Puller {
     }
 
     fn join_backlog(&mut self, wanted: Wanted) {
-        if !self.intake.backlogs[wanted.class()].push(wanted.author, wanted.seen) {
+        let class = if self.is_used(&wanted) { Class::Used } else { wanted.class() };
+        if !self.intake.backlogs[class].push(wanted.author, wanted.seen) {
             self.intake.sweeps[wanted.class()].restart();
         }
     }
@@ -333,16 +339,23 @@ impl Puller {
     }
 
     pub(super) fn hurry(&mut self, key: Key) {
-        self.leave_line(key);
-        if let Some(job) = self.jobs.get_mut(&key).filter(|job| job.class != Class::Urgent) {
-            let class = std::mem::replace(&mut job.class, Class::Urgent);
-            self.active[class] -= 1;
-            self.active[Class::Urgent] += 1;
-            if let Some(wanted) = &job.wanted {
-                self.intake.handle_ended(class, wanted);
-                self.intake.handle_started(Class::Urgent, wanted);
-            }
+        if let Some(job) = self.jobs.get(&key).filter(|job| job.class != Class::Urgent) {
             self.actions.requests.extend(job.source().map(|source| (source, Request::Hurry(job.file))));
+        }
+        self.reclass(key, Class::Urgent);
+    }
+
+    /// Has a job ask in another class from now on.
+    pub(super) fn reclass(&mut self, key: Key, class: Class) {
+        self.leave_line(key);
+        if let Some(job) = self.jobs.get_mut(&key) {
+            let before = std::mem::replace(&mut job.class, class);
+            self.active[before] -= 1;
+            self.active[class] += 1;
+            if let Some(wanted) = &job.wanted {
+                self.intake.handle_ended(before, wanted);
+                self.intake.handle_started(class, wanted);
+            }
         }
         self.go_on(key);
     }

@@ -13,6 +13,7 @@ mod patch;
 mod recall;
 mod relay;
 mod source;
+mod used;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
@@ -97,6 +98,7 @@ pub struct Puller {
     /// Whom each blob has been asked of, and for which jobs. Files that share one ask for it once.
     in_flight: HashMap<BlobId, (SiteId, Vec<Key>)>,
     intake: admit::Intake,
+    used: used::Used,
     cramp: cramp::Cramp,
     parked: relay::Parked,
     patching: patch::Patching,
@@ -122,6 +124,7 @@ impl Puller {
             active: ByClass::default(),
             in_flight: HashMap::new(),
             intake: admit::Intake::default(),
+            used: used::Used::default(),
             cramp: cramp::Cramp::default(),
             parked: relay::Parked::default(),
             patching: patch::Patching::default(),

@@ -106,3 +106,21 @@ fn a_save_does_not_wait_for_an_earlier_version_deep_in_the_senders_queue() {
     world.run(5);
     assert!(has_landed(&world, &[save]));
 }
+
+#[test]
+fn a_file_that_was_lately_used_comes_first_and_then_its_folder() {
+    for is_known_at_link_up in [false, true] {
+        let mut world = behind_a_backlog();
+        world.run(if is_known_at_link_up { 0 } else { 3 });
+        world.sites[HERE].puller.handle_used(world.now, vec![object(1399)], vec![folder_of(1399)]);
+        let is_here = |world: &World, file| !world.sites[HERE].tree.0.contains_key(&object(file));
+        world.run(3);
+        assert!(is_here(&world, 1399) && !is_here(&world, 1398));
+        world.run(10);
+        assert!((1300..1400).all(|file| is_here(&world, file)));
+        assert!(!is_here(&world, 200));
+        world.sites[AUTHOR].rate_bytes = 10 * MIB;
+        world.finish_within(10);
+        assert!(world.sites[AUTHOR].sent_bytes < 1500 * 20_100, "something came twice");
+    }
+}

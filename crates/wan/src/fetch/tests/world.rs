@@ -35,6 +35,11 @@ pub fn object(file: u64) -> ObjectId {
     ObjectId(VersionId { origin: Origin { site: id(AUTHOR), nonce: 0 }, serial: file })
 }
 
+/// A hundred files share one.
+pub fn folder_of(file: u64) -> ObjectId {
+    object(u64::MAX - file / 100)
+}
+
 pub fn noise(seed: u64, length: usize) -> Vec<u8> {
     let mut bytes = vec![0; length];
     blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut bytes);
@@ -180,7 +185,7 @@ impl World {
             author: id(AUTHOR),
             user: self.user,
             lamport: Lamport(self.serial),
-            folder: ObjectId::ROOT,
+            folder: folder_of(file),
             stored: false,
         };
         site.tree.0.insert(object, wanted);
