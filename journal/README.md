@@ -53,6 +53,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Keeping a fast link full](content-pipeline.md)
 - [Which bytes go first, and by which way](content-order-and-relaying.md)
 - [Hubs, and a tree among the offices](hubs.md)
+- [What is fresh, and what comes first in a long backlog](fresh-saves.md)
 - [Where a catch-up's bytes go](catch-up-bytes.md)
 
 ## Inside a site
