@@ -4,7 +4,7 @@ use std::fs;
 
 use hawser_e2e::{Link, PATIENCE, eventually, fleet_of, noise, privileged};
 
-/// Four minutes of the link.
+/// Of 20 KB each, they are four minutes of the link.
 const BACKLOG_FILES: u64 = 750;
 const SLOW: Link = Link::new(0.5, 100, 0.0);
 
@@ -56,14 +56,15 @@ fn in_a_backlog_of_hours_the_folder_that_people_have_used_comes_first() {
     fs::write(ashore.join("engine/manual"), "first").unwrap();
     lab.wait("skarv", &[], PATIENCE).unwrap();
     lab.cut("skarv").unwrap();
-    lab.reshape("skarv", Link::new(0.1, 100, 0.0)).unwrap();
+    lab.reshape("skarv", SLOW).unwrap();
     fs::read(aboard.join("engine/manual")).unwrap();
-    for number in 0..1500 {
-        let name = if number == 1200 { "engine/notice".to_owned() } else { number.to_string() };
-        fs::write(ashore.join(name), noise(number, 30_000)).unwrap();
+    for number in 0..700 {
+        let name = if number == 600 { "engine/notice".to_owned() } else { number.to_string() };
+        fs::write(ashore.join(name), noise(number, 250_000)).unwrap();
     }
+    eventually("the link's end", || lab.status("skarv").unwrap().peers.iter().all(|peer| !peer.connected));
     lab.heal("skarv").unwrap();
     eventually("the notice", || aboard.join("engine/notice").exists());
-    assert!(fs::read(aboard.join("engine/notice")).unwrap() == noise(1200, 30_000));
-    assert!(fs::read_dir(aboard).unwrap().count() < 750);
+    assert!(fs::read(aboard.join("engine/notice")).unwrap() == noise(600, 250_000));
+    assert!(fs::read_dir(aboard).unwrap().count() < 350);
 }
