@@ -4,21 +4,25 @@
 
 use std::io::{self, Read, Write};
 use std::thread::{self, Scope};
+use std::time::{Duration, Instant};
 
 use hawser_content::{Pin, Purpose, Saved, Store};
 use hawser_expand::{self as expand, Kept, Streams};
 use hawser_model::{Content, codec};
 
 use super::Offer;
-use super::difference::{Differ, Patcher, SPANS, read_field, write_field};
+use super::difference::{Differ, Level, Patcher, SPANS, read_field, write_field};
 use super::stream::{Pieces, Sink};
 
-/// zstd's levels. The hard ones go with the bytes of a form that they get through in a second, and save about
-/// this share over the usual one. See `journal/patches.md`.
-const HARD_LEVELS: [(i32, f64); 2] = [(19, 2.5e6), (17, 4e6)];
+/// The hard levels, each with how many times as long as the usual one it takes. They save about this share.
+const HARD_LEVELS: [(Level, f64); 2] = [(Level::Hardest, 16.0), (Level::Hard, 10.0)];
 const HARD_GAIN: f64 = 0.15;
-const USUAL_LEVEL: i32 = 7;
-const QUICKEST_LEVEL: i32 = 3;
+
+/// No hard level gets through a form faster.
+const HARD_BYTES_PER_SECOND: f64 = 6e6;
+
+/// A hard level is given up once it has taken so many times the time that there was.
+const OVERRUN: f64 = 1.5;
 
 /// The most that a patch may be of what plain blobs would cost.
 const WORTH_SENDING: f64 = 0.97;
@@ -58,7 +62,7 @@ pub struct Terms {
     /// Plain blobs would be sent against the base too.
     pub is_hinted: bool,
     /// See [`super::Wish::level`].
-    pub level: Option<i32>,
+    pub level: Option<Level>,
 }
 
 pub fn is_expandable(store: &Store, content: Content) -> bool {
@@ -77,12 +81,13 @@ pub fn make(
     let plain_at = |level| {
         let (old, mut new) =
             (Pieces::of(store, base.filter(|_| terms.is_hinted)), Pieces::of(store, Some(content)));
-        let bytes = count(|out| differ(old, level, out, |differ| io::copy(&mut new, differ).map(drop)))?;
+        let bytes =
+            count(|out| differ(old, level, None, out, |differ| io::copy(&mut new, differ).map(drop)))?;
         io::Result::Ok(
             unshared.as_ref().map_or(bytes, |blobs| bytes.min((blobs.len() as u64 + 1) * CHUNK_BYTES)),
         )
     };
-    let mut plain_bytes = plain_at(QUICKEST_LEVEL)?;
+    let mut plain_bytes = plain_at(Level::Quickest)?;
     let plain_seconds = plain_bytes as f64 / terms.rate;
     if plain_bytes < LEAST_PLAIN_BYTES
         || terms.slack + plain_seconds < content.size as f64 / SCAN_BYTES_PER_SECOND
@@ -90,29 +95,16 @@ pub fn make(
         return Ok(None);
     }
 
-    let form = Form::of(store, pair)?;
-    let level_for = |patch_bytes: u64| {
-        let seconds = terms.slack + HARD_GAIN * patch_bytes as f64 / terms.rate;
-        let fits = |&(level, speed): &(i32, f64)| {
-            terms.level.map_or(form.bytes as f64 / speed <= seconds, |it| it == level)
-        };
-        HARD_LEVELS.into_iter().find(fits).map_or(USUAL_LEVEL, |(level, _)| level)
+    let Some((Saved { content: patch, pin, .. }, level)) =
+        Form::of(store, pair)?.store_patch(terms, plain_bytes)?
+    else {
+        return Ok(None);
     };
-    let mut level = level_for(if form.held.is_some() { plain_bytes } else { 0 });
-    if level > USUAL_LEVEL && form.held.is_some() {
-        let trial_bytes = count(|out| form.write_patch(USUAL_LEVEL, out))?;
-        if trial_bytes as f64 * (1.0 - HARD_GAIN) > plain_bytes as f64 * WORTH_SENDING {
-            return Ok(None);
-        }
-        level = level_for(trial_bytes);
-    }
-    let Saved { content: patch, pin, .. } = write_to(store, |out| form.write_patch(level, out))?;
-
     // A link compresses harder than the first estimate did.
     if patch.size > plain_bytes / 2 && plain_bytes < content.size / 10 * 9 {
-        plain_bytes = plain_at(level)?;
+        plain_bytes = plain_at(if level == Level::Usual { level } else { Level::Hard })?;
     }
-    tracing::debug!(?content, ?base, plain_bytes, patch_bytes = patch.size, level, "made a patch");
+    tracing::debug!(?content, ?base, plain_bytes, patch_bytes = patch.size, ?level, "made a patch");
     let (unshared, count) =
         (unshared.unwrap_or_default(), MAX_SAMPLES.min(patch.size / PATCH_BYTES_PER_SAMPLE) as usize);
     let samples = (0..count).filter_map(|n| unshared.get(n * unshared.len() / count)).copied().collect();
@@ -152,11 +144,44 @@ impl<'a> Form<'a> {
         Ok(Self { kept: expanded.kept, bytes: expanded.form_bytes, held, ..form })
     }
 
-    fn write_patch(&self, level: i32, mut out: &mut dyn Write) -> io::Result<()> {
+    /// Compresses as hard as there is time for, which a trial shows. `None` if that shows no gain.
+    fn store_patch(&self, terms: Terms, plain_bytes: u64) -> io::Result<Option<(Saved, Level)>> {
+        let store_at = |level, deadline| {
+            write_to(self.store, |out| self.write_patch(level, deadline, out))
+                .map(|saved| Some((saved, level)))
+        };
+        let seconds_for = |patch_bytes: u64| terms.slack + HARD_GAIN * patch_bytes as f64 / terms.rate;
+        if terms.level.is_some()
+            || self.held.is_none()
+            || self.bytes as f64 / HARD_BYTES_PER_SECOND > seconds_for(plain_bytes)
+        {
+            return store_at(terms.level.unwrap_or(Level::Usual), None);
+        }
+        let began = Instant::now();
+        let trial_bytes = count(|out| self.write_patch(Level::Usual, None, out))?;
+        if trial_bytes as f64 * (1.0 - HARD_GAIN) > plain_bytes as f64 * WORTH_SENDING {
+            return Ok(None);
+        }
+        let (took, seconds) = (began.elapsed().as_secs_f64(), seconds_for(trial_bytes));
+        let deadline =
+            Duration::try_from_secs_f64(seconds * OVERRUN).ok().and_then(|it| Instant::now().checked_add(it));
+        let fitting = HARD_LEVELS.into_iter().find(|(_, times)| took * times <= seconds);
+        match fitting.map(|(level, _)| store_at(level, deadline)) {
+            Some(Ok(Some(hard))) if hard.0.content.size <= trial_bytes => Ok(Some(hard)),
+            _ => store_at(Level::Usual, None),
+        }
+    }
+
+    fn write_patch(
+        &self,
+        level: Level,
+        deadline: Option<Instant>,
+        mut out: &mut dyn Write,
+    ) -> io::Result<()> {
         let Self { store, pair: Pair { content, base }, streams, kept, held, .. } = self;
         write_field(&mut out, &codec::encode(kept))?;
         thread::scope(|scope| {
-            differ(base_form(scope, store, *base, kept)?, level, out, |differ| match held {
+            differ(base_form(scope, store, *base, kept)?, level, deadline, out, |differ| match held {
                 Some(held) => zstd::stream::copy_decode(held.as_slice(), differ),
                 None => expand::expand(Pieces::of(store, Some(*content)), streams, differ).map(drop),
             })
@@ -167,11 +192,13 @@ impl<'a> Form<'a> {
 /// Writes to `out` how what `write` writes differs from `old`.
 fn differ(
     old: Pieces,
-    level: i32,
+    level: Level,
+    deadline: Option<Instant>,
     out: &mut dyn Write,
     write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
 ) -> io::Result<()> {
     let mut differ = Differ::new(old, level, SPANS, out);
+    differ.deadline = deadline;
     write(&mut differ)?;
     differ.finish().map(drop)
 }
@@ -292,8 +319,8 @@ pub mod tests {
         let pair =
             Pair { content: gzip(&store, &[text(2), text(1)].concat()), base: Some(gzip(&store, &text(1))) };
         let made = |slack, level| make(&store, pair, Terms { slack, level, ..TERMS }).unwrap().unwrap().0;
-        let (quick, hard) = (made(0.0, None), made(100.0, None));
+        let (quick, hard) = (made(0.0, None), made(1000.0, None));
         assert!(hard.patch.size < quick.patch.size);
-        assert_eq!([made(100.0, Some(quick.level)), made(0.0, Some(hard.level))], [quick, hard]);
+        assert_eq!([made(1000.0, Some(quick.level)), made(0.0, Some(hard.level))], [quick, hard]);
     }
 }

@@ -202,8 +202,8 @@ mod tests {
 
     use hawser_content::Store;
 
-    use super::super::Wish;
     use super::super::craft::tests::{gzip, text};
+    use super::super::{Level, Wish};
     use super::*;
     use crate::fetch::message::Ask;
     use crate::fetch::queue::AskQueue;
@@ -238,9 +238,9 @@ mod tests {
         let wish = Wish { version: VERSION, size: 0, base, is_guess: false, level: None };
         assert_eq!(offers(&workshop, 1e8, &files, wish), [None]);
         assert_eq!(offers(&workshop, 1e5, &files, Wish { version: (0, 0), ..wish }), [None]);
-        let first = offers(&workshop, 1e5, &files, Wish { level: Some(7), ..wish });
-        assert_eq!(first[0].as_ref().map(|offer| (offer.base, offer.level)), Some((base, 7)));
-        assert_eq!(offers(&workshop, 1e5, &files, Wish { level: Some(19), ..wish }), first);
+        let first = offers(&workshop, 1e5, &files, Wish { level: Some(Level::Usual), ..wish });
+        assert_eq!(first[0].as_ref().map(|offer| (offer.base, offer.level)), Some((base, Level::Usual)));
+        assert_eq!(offers(&workshop, 1e5, &files, Wish { level: Some(Level::Hardest), ..wish }), first);
     }
 
     #[test]

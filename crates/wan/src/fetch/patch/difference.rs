@@ -4,9 +4,11 @@
 //! and says how far that window has moved on. So 100 MB become four segments, whatever was inserted.
 
 use std::io::{self, Read, Write};
+use std::time::Instant;
 
+use serde::{Deserialize, Serialize};
 use zstd::stream::{Decoder, Encoder};
-use zstd::zstd_safe::CParameter;
+use zstd::zstd_safe::{CParameter, Strategy};
 
 /// How much of each stream is in memory. Both ends must use the same.
 #[derive(Clone, Copy)]
@@ -21,6 +23,18 @@ const WINDOW_LOG: u32 = 27;
 /// The end of a segment is sought in the window by so many pieces of this length.
 const PROBES: usize = 8;
 const PROBE_BYTES: usize = 256;
+
+/// How hard to compress. `journal/patches.md` has what each gains and costs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Level {
+    Quickest,
+    Usual,
+    Hard,
+    Hardest,
+}
+
+/// How much is compressed between two looks at the clock.
+const STEP_BYTES: usize = 256 << 10;
 
 struct Window<R> {
     old: R,
@@ -59,14 +73,24 @@ pub struct Differ<R, W> {
     window: Window<R>,
     segment: Vec<u8>,
     skip: usize,
-    level: i32,
+    level: Level,
+    /// Writing fails with `TimedOut` after this.
+    pub deadline: Option<Instant>,
     spans: Spans,
     out: W,
 }
 
 impl<R: Read, W: Write> Differ<R, W> {
-    pub fn new(old: R, level: i32, spans: Spans, out: W) -> Self {
-        Self { window: Window { old, bytes: Vec::new() }, segment: Vec::new(), skip: 0, level, spans, out }
+    pub fn new(old: R, level: Level, spans: Spans, out: W) -> Self {
+        Self {
+            window: Window { old, bytes: Vec::new() },
+            segment: Vec::new(),
+            skip: 0,
+            level,
+            deadline: None,
+            spans,
+            out,
+        }
     }
 
     pub fn finish(mut self) -> io::Result<W> {
@@ -76,7 +100,7 @@ impl<R: Read, W: Write> Differ<R, W> {
 
     fn close_segment(&mut self) -> io::Result<()> {
         self.window.advance(self.skip, self.spans)?;
-        let frame = compress(&self.window.bytes, &self.segment, self.level)?;
+        let frame = compress(&self.window.bytes, &self.segment, self.level, self.deadline)?;
         self.out.write_all(&(self.skip as u32).to_le_bytes())?;
         write_field(&mut self.out, &frame)
     }
@@ -99,13 +123,30 @@ impl<R: Read, W: Write> Write for Differ<R, W> {
     }
 }
 
-fn compress(old: &[u8], new: &[u8], level: i32) -> io::Result<Vec<u8>> {
-    let mut encoder = Encoder::with_ref_prefix(Vec::new(), level, old)?;
+fn compress(old: &[u8], new: &[u8], level: Level, deadline: Option<Instant>) -> io::Result<Vec<u8>> {
+    // zstd's own level 19 searches so deep that a sheet of numbers takes ten times as long as a drawing.
+    let (number, search) = match level {
+        Level::Quickest => (3, None),
+        Level::Usual => (7, None),
+        Level::Hard => (19, Some((2, 32))),
+        Level::Hardest => (19, Some((4, 128))),
+    };
+    let mut encoder = Encoder::with_ref_prefix(Vec::new(), number, old)?;
+    if let Some((depth_log, good_length)) = search {
+        encoder.set_parameter(CParameter::Strategy(Strategy::ZSTD_btultra))?;
+        encoder.set_parameter(CParameter::SearchLog(depth_log))?;
+        encoder.set_parameter(CParameter::TargetLength(good_length))?;
+    }
     let reach = (old.len() + new.len()).next_power_of_two().ilog2();
     encoder.set_parameter(CParameter::WindowLog(reach.clamp(10, WINDOW_LOG)))?;
     encoder.long_distance_matching(true)?;
     encoder.set_pledged_src_size(Some(new.len() as u64))?;
-    encoder.write_all(new)?;
+    for step in new.chunks(STEP_BYTES) {
+        if deadline.is_some_and(|deadline| Instant::now() > deadline) {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        encoder.write_all(step)?;
+    }
     encoder.finish()
 }
 
@@ -177,7 +218,7 @@ mod tests {
     const SMALL: Spans = Spans { segment: 32 << 10, window: 64 << 10 };
 
     fn differ(old: &[u8], new: &[u8]) -> Vec<u8> {
-        let mut differ = Differ::new(old, 3, SMALL, Vec::new());
+        let mut differ = Differ::new(old, Level::Quickest, SMALL, Vec::new());
         differ.write_all(new).unwrap();
         differ.finish().unwrap()
     }
@@ -197,6 +238,14 @@ mod tests {
             assert!(patch(&old, &difference).unwrap() == new);
             assert!(difference.len() < most_bytes, "{}", difference.len());
         }
+    }
+
+    #[test]
+    fn compressing_stops_at_its_deadline() {
+        let mut differ = Differ::new(io::empty(), Level::Hardest, SMALL, Vec::new());
+        differ.deadline = Instant::now().checked_sub(std::time::Duration::from_millis(1));
+        differ.write_all(b"hull").unwrap();
+        assert_eq!(differ.finish().unwrap_err().kind(), io::ErrorKind::TimedOut);
     }
 
     #[test]

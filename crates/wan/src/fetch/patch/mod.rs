@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::ahead::prepare_while_cut_off;
 pub use self::craft::is_expandable;
+use self::difference::Level;
 pub use self::run::{Counter, Errand, rebuild_all};
 pub use self::workshop::{Rebuild, Workshop};
 
@@ -40,7 +41,7 @@ pub struct Wish {
     /// That is only a guess, so a patch that is ready will do, whatever its base.
     pub is_guess: bool,
     /// That of an earlier offer. Made at the same level, the patch is the same, and what has arrived of it counts.
-    pub level: Option<i32>,
+    pub level: Option<Level>,
 }
 
 /// A patch that the supplier holds.
@@ -49,7 +50,7 @@ pub struct Offer {
     pub patch: Content,
     pub base: Option<Content>,
     /// How hard it was compressed.
-    pub level: i32,
+    pub level: Level,
     /// About what the file's blobs would cost.
     pub plain_bytes: u64,
     /// A few of those blobs. An asker that has them already, in other files, may do better without the patch.

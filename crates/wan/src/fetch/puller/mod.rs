@@ -182,7 +182,7 @@ impl Puller {
         self.pass_over_the_silent(now);
         self.admit(now, wants);
         self.take_on_for_others(now, wants);
-        self.tend_detours(wants);
+        self.tend_detours(now, wants);
         self.sourceless.append(&mut self.seeking.jobs);
         while !self.sourceless.is_empty() {
             std::mem::take(&mut self.sourceless)

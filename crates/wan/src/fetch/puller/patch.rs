@@ -4,6 +4,7 @@
 //! gets one for its own content back, and that alone says whether the file is here.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use hawser_content::{Assembly, BlobId, Pin, Purpose};
 use hawser_model::{Content, Place, SiteId};
@@ -21,6 +22,13 @@ const MAX_RECENT: usize = 256;
 
 /// How many of those may wait for one another in a row. They are rebuilt one at a time.
 const MAX_CHAIN: u8 = 4;
+
+/// A smaller version, such as an empty one, says nothing of the next.
+const LEAST_BASE_BYTES: u64 = 4 << 10;
+
+/// Reading a base or seeking one takes the puller's only thread. Files that come faster need no patches.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+const LOOKS_AT_ONCE: u32 = 1024;
 
 #[derive(Default)]
 pub struct Detour {
@@ -46,6 +54,17 @@ pub(super) struct Patching {
     recent: VecDeque<(Place, Content, u8)>,
     /// Jobs whose patch was here before its base.
     to_review: BTreeSet<Key>,
+    /// Until when the looks so far are paid for.
+    looked_until: Duration,
+}
+
+impl Patching {
+    fn may_look(&mut self, now: Duration) -> bool {
+        let until = self.looked_until.max(now) + LOOK_EVERY;
+        let may = until <= now + LOOK_EVERY * LOOKS_AT_ONCE;
+        self.looked_until = if may { until } else { self.looked_until };
+        may
+    }
 }
 
 impl Job {
@@ -80,21 +99,21 @@ impl Job {
 
 impl Puller {
     /// Gives new jobs their wishes, and goes on with those whose bases may have come.
-    pub(super) fn tend_detours(&mut self, wants: &dyn Wants) {
+    pub(super) fn tend_detours(&mut self, now: Duration, wants: &dyn Wants) {
         for key in self.sourceless.clone() {
             let Some(job) = self.jobs.get_mut(&key) else { continue };
             let is_new = !std::mem::replace(&mut job.detour.is_considered, true);
             let Some(wanted) = job.wanted.filter(|it| is_new && it.content.size >= patch::LEAST_BYTES) else {
                 continue;
             };
-            let wish = self.choose_wish(key, wanted, wants);
+            let wish = self.choose_wish(now, key, wanted, wants);
             let pins = Vec::from_iter(wish.and_then(|wish| wish.base).map(|base| self.store.pin(base)));
             self.jobs.entry(key).and_modify(|job| (job.detour.wish, job.detour.pins) = (wish, pins));
         }
         std::mem::take(&mut self.patching.to_review).into_iter().for_each(|key| self.go_on(key));
     }
 
-    fn choose_wish(&mut self, key: Key, wanted: Wanted, wants: &dyn Wants) -> Option<Wish> {
+    fn choose_wish(&mut self, now: Duration, key: Key, wanted: Wanted, wants: &dyn Wants) -> Option<Wish> {
         let wish = |base, is_guess| Wish {
             version: patch::VERSION,
             size: wanted.content.size,
@@ -103,25 +122,18 @@ impl Puller {
             level: None,
         };
         let (own, place) = (wanted.base.filter(|&base| self.holds(base)), wants.place(wanted.seen));
-        let wish = match own {
-            Some(own) if patch::is_expandable(&self.store, own) => wish(Some(own), false),
-            Some(own) if own.size >= patch::LEAST_BYTES => return None,
-            _ => {
-                let place = place.as_ref().filter(|place| patch::has_expandable_name(&place.name))?;
-                let held = wants.relatives(wanted.seen).into_iter().find(|it| self.holds(it.content));
-                let job = &self.jobs[&key];
-                let recent = self.patching.recent.iter();
-                let ahead = recent
-                    .filter(|(_, content, chain)| *chain < MAX_CHAIN && self.comes_first(*content, job));
-                let coming = ahead.filter_map(|(other, content, _)| {
-                    Some((
-                        (hawser_tree::kinship(&place.name, &other.name)?, other.parent == place.parent),
-                        *content,
-                    ))
-                });
-                let all = coming.chain(held.map(|it| ((it.kinship, true), it.content)));
-                let best = all.filter(|(_, it)| *it != wanted.content).max_by_key(|(kinship, _)| *kinship);
-                wish(best.map(|(_, content)| content), true)
+        let named = place.as_ref().filter(|place| patch::has_expandable_name(&place.name));
+        let wish = match own.filter(|own| own.size >= LEAST_BASE_BYTES) {
+            Some(own)
+                if named.is_some()
+                    || self.patching.may_look(now) && patch::is_expandable(&self.store, own) =>
+            {
+                wish(Some(own), false)
+            }
+            Some(_) => return None,
+            None => {
+                let place = named?;
+                wish(self.patching.may_look(now).then(|| self.guess_base(key, place, wants)).flatten(), true)
             }
         };
         let before = self.patching.recent.iter().rfind(|(_, content, _)| Some(*content) == wish.base);
@@ -129,6 +141,20 @@ impl Puller {
         self.patching.recent.extend(place.map(|place| (place, wanted.content, chain)));
         self.patching.recent.drain(..self.patching.recent.len().saturating_sub(MAX_RECENT));
         Some(wish)
+    }
+
+    /// The closest relative that is here, or will be first.
+    fn guess_base(&self, key: Key, place: &Place, wants: &dyn Wants) -> Option<Content> {
+        let (job, recent) = (&self.jobs[&key], self.patching.recent.iter());
+        let Wanted { seen, content, .. } = job.wanted?;
+        let held = wants.relatives(seen).into_iter().find(|it| self.holds(it.content));
+        let ahead = recent.filter(|(_, other, chain)| *chain < MAX_CHAIN && self.comes_first(*other, job));
+        let coming = ahead.filter_map(|(other, content, _)| {
+            let kinship = hawser_tree::kinship(&place.name, &other.name)?;
+            Some(((kinship, other.parent == place.parent), *content))
+        });
+        let all = coming.chain(held.map(|it| ((it.kinship, true), it.content)));
+        all.filter(|(_, it)| *it != content).max_by_key(|(closeness, _)| *closeness).map(|(_, it)| it)
     }
 
     fn holds(&self, content: Content) -> bool {

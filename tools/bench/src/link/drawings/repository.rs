@@ -24,6 +24,9 @@ const EDITS_PER_NEW_FILE: usize = 4;
 /// Anything smaller is a pointer to a file that is kept outside the repository.
 const LEAST_BYTES: usize = 1000;
 
+/// How git-crypt marks what nobody can compress.
+const ENCRYPTED: &[u8] = b"\0GITCRYPT";
+
 /// What one commit did to one file.
 struct Commit<'a> {
     repository: &'a Path,
@@ -65,7 +68,9 @@ fn choose(mut commits: Vec<Commit>, most_bytes: usize, rng: &mut impl Rng) -> Ve
         }
         // A shallow or partial clone lacks some.
         let read = |id: &str| {
-            git(commit.repository, &["cat-file", "blob", id]).ok().filter(|it| it.len() >= LEAST_BYTES)
+            git(commit.repository, &["cat-file", "blob", id])
+                .ok()
+                .filter(|it| it.len() >= LEAST_BYTES && !it.starts_with(ENCRYPTED))
         };
         let new = read(&commit.new)?;
         let old = commit.old.as_deref().map_or(Some(None), |old| read(old).map(Some))?;
