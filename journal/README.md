@@ -51,6 +51,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Sending only what changed](deltas.md)
 - [Seeing through compressed formats](expanding.md)
 - [Keeping a fast link full](content-pipeline.md)
+- [Sending them as patches](patches.md)
 - [Which bytes go first, and by which way](content-order-and-relaying.md)
 - [Hubs, and a tree among the offices](hubs.md)
 - [What is fresh, and what comes first in a long backlog](fresh-saves.md)
