@@ -26,7 +26,8 @@ use super::queue::{AskQueue, Pending, Search};
 use super::rebuild::{Batch, Unanswered};
 use super::supply::{Supplied, Supplier};
 use super::{FetchError, Shared, blocking};
-use crate::log::wire::compress::{Packer, Unpacker};
+use crate::log::wire::compress::Unpacker;
+use crate::log::wire::elastic::Elastic;
 
 /// How many batches of express answers may be waiting for the disk.
 const MAX_UNSTORED: usize = 8;
@@ -98,7 +99,7 @@ pub async fn run(shared: &Shared, id: LinkId, wants: Lane, bulk: Lane) -> Result
         errands,
     };
     let (batches, to_rebuild) = mpsc::channel(1);
-    let sender = RequestSender { lane: wants.tx, stream: Packer::new()?.into() };
+    let sender = RequestSender { lane: wants.tx, stream: Mutex::default() };
     shared.tell(Input::Connected(id, outputs));
     let Err(error) = tokio::try_join!(
         link.carry_out(outbox, &sender),
@@ -117,7 +118,7 @@ pub async fn run(shared: &Shared, id: LinkId, wants: Lane, bulk: Lane) -> Result
 
 struct RequestSender {
     lane: LaneSender,
-    stream: Mutex<Packer>,
+    stream: Mutex<Elastic>,
 }
 
 impl RequestSender {
@@ -129,7 +130,7 @@ impl RequestSender {
 
     /// The result must be sent before anything else is packed.
     fn pack(&self, request: &Request) -> io::Result<Bytes> {
-        self.stream.lock().pack(&[codec::encode(request)])
+        self.stream.lock().pack(std::time::Instant::now(), &[codec::encode(request)])
     }
 }
 

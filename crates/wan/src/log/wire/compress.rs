@@ -68,10 +68,6 @@ pub(crate) struct Unpacker {
 }
 
 impl Packer {
-    pub(crate) fn new() -> io::Result<Self> {
-        Self::with(&MESSAGES)
-    }
-
     pub(crate) fn with(strength: &Strength) -> io::Result<Self> {
         let mut encoder = Encoder::new(Vec::new(), strength.level)?;
         encoder.set_parameter(CParameter::WindowLog(strength.window_log))?;
