@@ -39,10 +39,30 @@ One run each, of a debug build at 4be6a3e, on a machine with a load of 80 to 290
 
 `hawser-bench catch-up --size quick --seed 7`, under load: 30.6 s and 6.50 MB to the vessel, then 28.8 s and 6.42 MB, with a debug build, and 29.2 s and 6.43 MB with the release 7106f08.
 
+## Random loss
+
+A quarter of random loss counted as a stall. Excusing it would have made things worse: the pace took any loss over 8% for its own doing, and fell to its least.
+So the stall, with its turn to TCP, was the only thing that saved such a link, and at 12% nothing did. The pace now learns what a link loses even when it is sent less than it has
+delivered (`link/pace/loss.rs`). The share of the link that is used, in the pace's simulator, from 20 to 120 s, as the mean of six seeds:
+
+| Loss | 5% | 8% | 12% | 25% |
+|---|---|---|---|---|
+| 2 Mbit/s, 600 ms: before; after | 1.00; 1.00 | 0.96; 0.97 | 0.26; 0.95 | 0.09; 0.94 |
+| 20 Mbit/s, 600 ms | 1.00; 1.00 | 0.21; 0.69 | 0.03; 0.96 | 0.01; 0.99 |
+| 20 Mbit/s, 150 ms | 1.00; 1.00 | 0.98; 0.99 | 0.11; 0.99 | 0.03; 0.90 |
+
+- The first rule called a round trip calm at 90% of the delivered rate. At 12% the pace never fell that far at once, and learnt nothing (0.27).
+- Remembering the delivered rate for 60 round trips flooded a link without a buffer after its rate had fallen: 54% overflowed. A loss over 35% now clears all that was learnt.
+- All that held in the simulator, and on a real link 8 MiB still had not crossed 10 Mbit/s with 25% of loss after 180 s. QUIC reports a guess as the round trip with its first
+  acknowledgement, so every link looked crowded ever after. With that left out it took 29 s, on a loaded machine (`heavy-loss-is-no-stall`).
+- **The cost.** What other senders' overflow does to us looks ambient too. Nineteen senders on 2 Mbit/s overflowed 38%, against 10% before. Learning nothing while the round trip is
+  long brings that to 22%. With a buffer of 0.3 round trips it is 41% against 23%. The link stays full, and four senders are as before.
+- On a link with next to no buffer and heavy random loss, a quarter overflows, since only loss beyond chance can show the rate.
+
 ## What is left
 
 - `narrowing-path-stops-link` failed once, at a load of 330: the office refused connections from just after the MTU fell to 1,280, so its node had probably ended. No log was kept,
   and 128 more runs of that part held. The cause is not known. These scripts now print both logs' ends when a file does not cross.
-- Random loss of over a fifth looks like a ration. Such a link spends some 45 s on two stalls before it turns to TCP, and some 12 s at each later try of QUIC.
+- A link that has little to carry, and loses over a fifth at random, can still pass for stalled.
 - An address that takes connections and says nothing delays a name's other addresses by 8 s, since handshakes go one at a time.
 - With UDP alone, joining, hails and deliveries do not work, and a link opens only to the primary or one other site.

@@ -10,7 +10,11 @@
 //!
 //! Times are in seconds, and rates in bytes a second.
 
+mod loss;
+
 use std::collections::VecDeque;
+
+use loss::{Loss, Period, Verdict};
 
 const PACKET: f64 = 1350.0;
 /// These two are bytes in each round trip.
@@ -26,8 +30,6 @@ const LATE_ACKS: f64 = 0.2;
 const NOISE: f64 = 0.004;
 /// How fast two clocks may drift apart.
 const DRIFT: f64 = 0.0002;
-/// More loss than this is taken to be our own doing.
-const TOLERATED_LOSS: f64 = 0.08;
 /// A round trip *swamps* the link if it loses this many packets, and this many for each that arrives.
 const SWAMPING_PACKETS: f64 = 100.0;
 const SWAMPING_RATIO: f64 = 9.0;
@@ -86,6 +88,8 @@ pub(super) struct Pace {
     /// Bytes acknowledged and lost since a time, and the overflow that the period before showed.
     tally: (f64, f64, f64),
     overflow: f64,
+    loss: Loss,
+    has_queue: bool,
     /// How many periods in a row have swamped the link.
     swampings: u32,
     last_acked: f64,
@@ -106,6 +110,8 @@ impl Pace {
             base: (f64::MAX, 0.0),
             tally: (0.0, 0.0, 0.0),
             overflow: 0.0,
+            loss: Loss::default(),
+            has_queue: false,
             swampings: 0,
             last_acked: 0.0,
             fastest_sent: (0.0, 0.0),
@@ -177,11 +183,16 @@ impl Pace {
         self.tally.0 += bytes as f64;
         let (delivered, lost, since) = self.tally;
         if now - since >= self.round_trip {
-            let loss = lost / (lost + delivered);
-            self.overflow = if loss > TOLERATED_LOSS && lost > 3.0 * PACKET { loss } else { 0.0 };
-            if self.overflow > 0.0 {
+            let (seconds, round_trip, has_queue) = (now - since, self.round_trip, self.has_queue);
+            let verdict = self.loss.judge(Period { delivered, lost, seconds, round_trip, has_queue });
+            self.overflow = if let Verdict::Overflow(share) = verdict { share } else { 0.0 };
+            if verdict == Verdict::Ambient && self.last_queued > now {
+                // The rate was lowered for nothing.
+                self.phase = Phase::Climb;
+            } else if self.overflow > 0.0 {
                 // Reports may be lost with the rest, so this cannot wait for one.
-                let delivering = (delivered / (now - since)).max(self.rate() / 2.0);
+                let delivering =
+                    ((delivered + lost) * (1.0 - self.overflow) / seconds).max(self.rate() / 2.0);
                 self.rate = Some(self.rate().min(delivering).max(LEAST_RATE / self.round_trip));
             }
             let is_swamping = lost > (SWAMPING_PACKETS * PACKET).max(SWAMPING_RATIO * delivered);
@@ -248,7 +259,8 @@ impl Pace {
     fn next_phase(&mut self, now: f64, queue: f64, wanted: f64) -> Phase {
         let round_trips_since = |then: f64| (now - then) / self.round_trip;
         let standing = self.reports.iter().map(Report::transit).fold(f64::MAX, f64::min) - self.base.0;
-        if standing > wanted / 4.0 {
+        self.has_queue = standing > wanted / 4.0;
+        if self.has_queue {
             self.last_queued = self.last_queued.max(now);
         }
         if self.overflow > 0.0 {

@@ -182,11 +182,15 @@ impl Path {
         if is_stalled_there || self.governor.is_swamped() {
             return Flow::Stalled;
         }
-        let quinn::ConnectionStats { path, udp_tx, .. } = self.connection.stats();
+        let quinn::ConnectionStats { path, udp_tx, udp_rx, .. } = self.connection.stats();
         let sent = Traffic { bytes: udp_tx.bytes, packets: path.sent_packets };
         let lost = Traffic { bytes: path.lost_bytes, packets: path.lost_packets };
         let unacknowledged_since = self.governor.unacknowledged_since();
-        self.stall.lock().judge(now, path.rtt, Totals { sent, lost, unacknowledged_since })
+        self.stall.lock().judge(
+            now,
+            path.rtt,
+            Totals { sent, lost, received_bytes: udp_rx.bytes, unacknowledged_since },
+        )
     }
 
     /// Grows whenever the other end shows that it is there.

@@ -3,7 +3,7 @@
 //! Small or rare packets can pass where the rest do not: in a tunnel that has become narrower, or through a firewall
 //! that rations UDP. Such a link has a pulse, but goes on losing much of what it sends however far the pace falls.
 //! Or it hears the other end, which does not hear it.
-//! A cut or an overflowing queue loses as much, but only once.
+//! A cut or an overflowing queue loses as much, but only once. A poor radio link loses as much, and still carries a lot.
 
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,10 @@ const PERIOD_ROUND_TRIPS: u32 = 4;
 const STALLED_AFTER_PERIODS: u32 = 3;
 /// A period is bad if it loses one part in so many.
 const BAD_SHARE: u64 = 5;
+/// Unless it loses under half, and this many bytes get through in each round trip, either way. That is three times
+/// the least pace, to which a ration brings a link.
+const USEFUL_BYTES: f64 = 8000.0;
+const LEAST_ROUND_TRIP: Duration = Duration::from_millis(50);
 /// Less than this may be a few pings.
 const LEAST_LOST: Traffic = Traffic { bytes: 1200, packets: 8 };
 
@@ -28,6 +32,7 @@ pub(super) struct Traffic {
 pub(super) struct Totals {
     pub(super) sent: Traffic,
     pub(super) lost: Traffic,
+    pub(super) received_bytes: u64,
     /// Nothing counts as lost until something later is acknowledged.
     pub(super) unacknowledged_since: Option<Instant>,
 }
@@ -55,9 +60,14 @@ impl StallWatch {
     pub(super) fn judge(&mut self, now: Instant, round_trip: Duration, totals: Totals) -> Flow {
         let (began, before) = self.start;
         if now >= began + SHORTEST_PERIOD.max(PERIOD_ROUND_TRIPS * round_trip) {
+            let delivered =
+                (totals.sent.bytes - before.sent.bytes).saturating_sub(totals.lost.bytes - before.lost.bytes);
+            let carried = delivered.max(totals.received_bytes - before.received_bytes);
+            let round_trips = (now - began).div_duration_f64(round_trip.max(LEAST_ROUND_TRIP));
+            let share = if carried as f64 >= USEFUL_BYTES * round_trips { 2 } else { BAD_SHARE };
             let is_bad_in = |unit: fn(Traffic) -> u64| {
                 let sent = unit(totals.sent) - unit(before.sent);
-                unit(totals.lost) - unit(before.lost) >= unit(LEAST_LOST).max(sent / BAD_SHARE)
+                unit(totals.lost) - unit(before.lost) >= unit(LEAST_LOST).max(sent / share)
             };
             let is_unheard = totals.unacknowledged_since.is_some_and(|since| since <= began);
             let is_bad = is_unheard || is_bad_in(|it| it.bytes) || is_bad_in(|it| it.packets);
@@ -94,6 +104,9 @@ mod tests {
         assert!(stalls(1350, &[(1, 1); 3]), "one packet that is too large");
         assert!(stalls(30, &[(40, 34); 3]), "rationed acknowledgements");
         assert!(!stalls(1350, &[(400, 40); 50]), "a poor radio link");
+        assert!(!stalls(1350, &[(400, 120); 50]), "a very poor one");
+        assert!(stalls(1350, &[(80, 24); 3]), "a ration just under the least pace");
+        assert!(stalls(1350, &[(4000, 2400); 3]), "all large packets, among many");
         assert!(!stalls(30, &[(2, 1); 50]), "lost pings");
         assert!(!stalls(1350, &[(400, 300), (400, 100), (400, 4), (400, 300), (400, 4)]), "short cuts");
     }

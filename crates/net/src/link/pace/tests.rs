@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use super::loss::TOLERATED_LOSS;
 use super::*;
 use crate::link::quic::{ACK_EVERY, ACK_EVERY_PACKETS};
 
@@ -208,6 +209,34 @@ fn senders_share_a_link_without_starving_one_or_filling_a_deep_buffer() {
 fn a_link_with_next_to_no_buffer_is_filled_without_being_flooded() {
     let outcome = settled(Shape { buffer: 0.05, ..shape(20.0, 0.6, 0.01) }, [1, 0]);
     assert!(outcome.used[0] > 0.95 && outcome.overflow < TOLERATED_LOSS, "{outcome:?}");
+}
+
+#[test]
+fn loss_that_no_rate_avoids_does_not_slow_the_sender() {
+    for (mbit, round_trip) in [(2.0, 0.6), (20.0, 0.6), (20.0, 0.15)] {
+        for loss in [0.12, 0.25] {
+            let outcome = settled(shape(mbit, round_trip, loss), [1, 0]);
+            assert!(outcome.used[0] > 0.7 && outcome.overflow < 0.02, "{mbit} {loss}: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn a_link_with_no_buffer_is_not_flooded_once_such_loss_is_over() {
+    let (mut network, bare) = (Network::new([1, 0]), |loss| Shape { buffer: 0.05, ..shape(20.0, 0.6, loss) });
+    network.run(bare(0.25), 60.0);
+    network.run(bare(0.01), 60.0);
+    let outcome = network.run(bare(0.01), 100.0);
+    assert!(outcome.used[0] > 0.95 && outcome.overflow < TOLERATED_LOSS, "{outcome:?}");
+}
+
+#[test]
+fn the_guess_at_a_new_links_round_trip_does_not_make_it_seem_crowded() {
+    let mut network = Network::new([1, 0]);
+    network.now = 1.0;
+    network.flows[0].pace.handle_ack(network.now, 1200, 0.32);
+    network.run(shape(2.0, 0.6, 0.25), 15.0);
+    assert!(network.run(shape(2.0, 0.6, 0.25), 100.0).used[0] > 0.7);
 }
 
 #[test]
