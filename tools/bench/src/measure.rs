@@ -80,6 +80,37 @@ pub fn processor_seconds(lab: &Lab, site: &str) -> Result<f64> {
     Ok(lab.nodes(site).iter().map(ticks).sum::<Result<f64>>()? / 100.0)
 }
 
+/// What a site's nodes have spent. Like [`processor_seconds`], it depends little on the machine's load.
+pub struct Spent {
+    seconds: f64,
+    /// How often each thread has gone to sleep.
+    sleeps: std::collections::HashMap<std::path::PathBuf, u64>,
+}
+
+impl Spent {
+    pub fn so_far(lab: &Lab, site: &str) -> Result<Self> {
+        let of_thread = |thread: std::fs::DirEntry| {
+            let status = std::fs::read_to_string(thread.path().join("status")).ok()?;
+            let count = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"))?;
+            Some((thread.path(), count.trim().parse().ok()?))
+        };
+        let mut sleeps = std::collections::HashMap::new();
+        for node in lab.nodes(site) {
+            let pid = lab.pid(&node).with_context(|| format!("{node} is not running"))?;
+            sleeps.extend(std::fs::read_dir(format!("/proc/{pid}/task"))?.flatten().filter_map(of_thread));
+        }
+        Ok(Self { seconds: processor_seconds(lab, site)?, sleeps })
+    }
+
+    /// In words, what each of `count` things has cost since `before`. It misses the sleeps of threads that have ended.
+    pub fn for_each(&self, count: usize, before: &Self) -> String {
+        let since = |(thread, now): (_, &u64)| now.saturating_sub(*before.sleeps.get(thread).unwrap_or(&0));
+        let sleeps = self.sleeps.iter().map(since).sum::<u64>() as f64 / count as f64;
+        let ms = (self.seconds - before.seconds) * 1000.0 / count as f64;
+        format!("{ms:.2} ms of processor time and {sleeps:.1} thread switches")
+    }
+}
+
 /// Runs `task` for all of `items` at the same time.
 pub fn each_at_once<I: Send, T: Send>(
     items: impl IntoIterator<Item = I>,

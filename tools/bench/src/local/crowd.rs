@@ -13,7 +13,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Office, SITE, rounded};
-use crate::measure::{Latencies, at_most, each_at_once, peak_memory_mb};
+use crate::measure::{Latencies, Spent, at_most, each_at_once, peak_memory_mb};
 use crate::workload::write_durably;
 
 /// For all clients to be waiting when the first save is due.
@@ -40,6 +40,7 @@ pub(super) fn run(office: &Office, arguments: &Arguments) -> Result<()> {
     for (run, &rate) in arguments.rates.iter().enumerate() {
         let dir = |client| PathBuf::from(format!("crowd-{run}/team-{}/user-{client}", client / 20));
         clients.clone().try_for_each(|client| fs::create_dir_all(mount(client).join(dir(client))))?;
+        let before = Spent::so_far(&office.lab, SITE)?;
         let start = Instant::now() + LEAD_TIME;
         let gap = (rate > 0.0).then(|| Duration::from_secs_f64(arguments.clients as f64 / rate));
         let done = each_at_once(clients.clone(), |client| {
@@ -57,6 +58,7 @@ pub(super) fn run(office: &Office, arguments: &Arguments) -> Result<()> {
             "{} clients, {achieved} saves a second (asked {rate}): {times} {verdict}",
             arguments.clients
         );
+        println!("  each took {}, on all nodes", Spent::so_far(&office.lab, SITE)?.for_each(saves, &before));
         each_at_once(done.iter().enumerate(), |(client, (_, paths))| {
             paths.iter().try_for_each(|path| office.check(mount(client + 1), path))
         })?;

@@ -18,7 +18,7 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 
 use crate::Run;
-use crate::measure::{self, Latencies, at_most, stage};
+use crate::measure::{self, Latencies, Spent, at_most, stage};
 use crate::testbed::PATIENCE;
 use crate::workload::write_durably;
 
@@ -131,6 +131,7 @@ impl Office {
             let paths = Vec::from_iter((0..files).map(|file| dir.join(format!("{file}.dwg"))));
             let (roots, mut times) = ([self.plain.path(), &mount], <[Latencies; 2]>::default());
             roots.iter().try_for_each(|root| fs::create_dir_all(root.join(&dir)))?;
+            let before = Spent::so_far(&self.lab, SITE)?;
             for turn in paths.chunks(SAVES_PER_TURN) {
                 for (root, times) in roots.iter().zip(&mut times) {
                     for path in turn {
@@ -139,10 +140,12 @@ impl Office {
                     }
                 }
             }
+            let cost = Spent::so_far(&self.lab, SITE)?.for_each(files, &before);
             paths.iter().try_for_each(|path| self.check(&self.lab.mount(&witness), path))?;
             let [plain, ours] = times;
             let ratio = rounded(ours.quantile_ms(0.99) / plain.quantile_ms(0.99));
             println!("save on {role:8} {ours}   plain disk {plain}   p99 {ratio}x {}", at_most(ratio, 3.0));
+            println!("  each took {cost}, on all nodes");
         }
         Ok(())
     }
