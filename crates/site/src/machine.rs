@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_contain::Worker;
+use hawser_contain::{Fault, Worker};
 use hawser_content::{Pin, Purpose};
 use hawser_model::{Body, codec};
 use hawser_replica::Command;
@@ -76,10 +76,51 @@ impl Machine {
         Changed::resume(self.store.snapshot(), &*self.changes)
     }
 
-    /// Executes a step, or skips it if it is poison. `logged` is the command as the log has it, if it does.
-    fn take_step(&mut self, index: Index, step: Step, logged: &[u8]) -> io::Result<Answer> {
-        let step = Arc::new(step);
-        if let Some(answer) = self.attempt(index, (&step, false), logged)? {
+    /// The name that the step which is `ahead` of the next will have.
+    fn step_id(&self, index: Index, ahead: usize) -> StepId {
+        let taken = if self.steps.0 == index { self.steps.1 } else { 0 };
+        StepId { index: index.0, ordinal: taken + ahead as u32, era: order::era(&self.rows()) }
+    }
+
+    fn count_steps(&mut self, index: Index, count: usize) {
+        self.steps = (index, if self.steps.0 == index { self.steps.1 } else { 0 } + count as u32);
+    }
+
+    /// Executes steps, and skips those that are poison. With each is the command as the log has it, if it does.
+    fn take_steps(&mut self, index: Index, steps: &[(Arc<Step>, &[u8])]) -> io::Result<Vec<Answer>> {
+        let mut answers = Vec::new();
+        while let rest @ [(first, logged), ..] = &steps[answers.len()..] {
+            let is_known = |ahead| !self.evidence.is_empty() && self.evidence.has(self.step_id(index, ahead));
+            let unknown = rest.iter().enumerate().take_while(|(ahead, _)| !is_known(*ahead));
+            let unknown = Vec::from_iter(unknown.map(|(_, (step, _))| step.clone()));
+            if unknown.is_empty() {
+                answers.push(self.take_step(index, first, logged, None)?);
+                continue;
+            }
+            let (ended, fault) = self.run(index, unknown, false, PATIENCE)?;
+            self.count_steps(index, ended.len());
+            answers.extend(ended);
+            if fault.is_some() {
+                let (step, logged) = &steps[answers.len()];
+                answers.push(self.take_step(index, step, logged, fault)?);
+            }
+        }
+        Ok(answers)
+    }
+
+    fn take_own_step(&mut self, index: Index, step: Step) -> io::Result<()> {
+        self.take_step(index, &Arc::new(step), &[], None).map(drop)
+    }
+
+    /// Like [`Self::take_steps`] for one, which may have met a `fault` already.
+    fn take_step(
+        &mut self,
+        index: Index,
+        step: &Arc<Step>,
+        logged: &[u8],
+        fault: Option<Fault>,
+    ) -> io::Result<Answer> {
+        if let Some(answer) = self.attempt(index, (step, false), logged, fault)? {
             return Ok(answer);
         }
         // One draft that cannot be sealed must not hold the others up.
@@ -87,15 +128,15 @@ impl Machine {
             Some(Command::Tick { .. } | Command::Seal | Command::ReviewDrafts { .. }) => {
                 let drafts = hawser_tree::View::new(&self.rows()).drafts();
                 for draft in drafts.into_iter().filter(|draft| draft.timed || draft.is_in_doubt) {
-                    self.take_step(index, Step::Own(Command::SealDraft(draft.id)), &[])?;
+                    self.take_own_step(index, Step::Own(Command::SealDraft(draft.id)))?;
                 }
             }
             Some(Command::SealDraft(draft)) => {
-                _ = self.take_step(index, Step::Own(Command::MarkStuck(*draft)), &[])?
+                self.take_own_step(index, Step::Own(Command::MarkStuck(*draft)))?
             }
             _ => {}
         }
-        Ok(self.attempt(index, (&step, true), logged)?.unwrap_or(Answer::POISON))
+        Ok(self.attempt(index, (step, true), logged, None)?.unwrap_or(Answer::POISON))
     }
 
     /// Returns `None`, and changes only the list of poison commands, if the step fails on a majority of the nodes.
@@ -104,26 +145,21 @@ impl Machine {
         index: Index,
         (step, skips_replica): (&Arc<Step>, bool),
         logged: &[u8],
+        mut met: Option<Fault>,
     ) -> io::Result<Option<Answer>> {
-        self.steps = (index, if self.steps.0 == index { self.steps.1 + 1 } else { 0 });
-        let id = StepId { index: index.0, ordinal: self.steps.1, era: order::era(&self.rows()) };
+        let id = self.step_id(index, 0);
+        self.count_steps(index, 1);
         // A node that is merely slower than another gets a second chance.
         for patience in [PATIENCE, 30 * PATIENCE] {
             if self.evidence.has(id) {
                 break;
             }
-            let (snapshot, changes) = (self.store.snapshot().clone(), self.changes.clone());
-            let attempt = Attempt {
-                snapshot,
-                changes,
-                step: step.clone(),
-                skips_replica,
-                is_trial: false,
-                jury: self.jury.clone(),
-            };
-            let fault = match attempt.run(&mut self.worker, patience) {
-                Ok(outcome) => return self.absorb(outcome).map(Some),
-                Err(fault) => fault,
+            let fault = match met.take() {
+                Some(fault) => fault,
+                None => match self.run(index, vec![step.clone()], skips_replica, patience)? {
+                    (_, Some(fault)) => fault,
+                    (mut answers, None) => return Ok(answers.pop()),
+                },
             };
             match self.jury.deliberate(id) {
                 Some(Verdict::Poison) => {
@@ -145,7 +181,7 @@ impl Machine {
             }
         }
         if !self.evidence.has(id) {
-            return Err(self.go_astray());
+            return Err(self.go_astray(index));
         }
         let rows = self.rows();
         let mut txn = Txn::new(&rows);
@@ -157,18 +193,29 @@ impl Machine {
         Ok(None)
     }
 
-    fn absorb(&mut self, Outcome { answer, changes, effects }: Outcome) -> io::Result<Answer> {
+    /// See [`Attempt::run`].
+    fn run(
+        &mut self,
+        index: Index,
+        steps: Vec<Arc<Step>>,
+        skips_replica: bool,
+        patience: Duration,
+    ) -> io::Result<(Vec<Answer>, Option<Fault>)> {
+        let (snapshot, jury) = (self.store.snapshot().clone(), self.jury.clone());
+        let attempt = Attempt { snapshot, steps, skips_replica, is_trial: false, jury };
+        let (Outcome { answers, changes, effects, .. }, fault) =
+            attempt.run(take(&mut self.changes), &mut self.worker, patience);
         if let Some(id) = effects.misstep.filter(|_| self.jury.has_neighbours()) {
             self.evidence.keep(id, "Skipped, because it failed on the other nodes.\n", &[]);
-            return Err(self.go_astray());
+            return Err(self.go_astray(index));
         }
-        Arc::make_mut(&mut self.changes).absorb(changes);
+        self.changes = changes;
         self.effects.absorb(effects);
-        Ok(answer)
+        Ok((answers, fault))
     }
 
-    fn go_astray(&mut self) -> io::Error {
-        (self.is_astray, self.hidden_to) = (true, self.hidden_to.max(Some(self.steps.0)));
+    fn go_astray(&mut self, index: Index) -> io::Error {
+        (self.is_astray, self.hidden_to) = (true, self.hidden_to.max(Some(index)));
         io::Error::other("its metadata differs from that of the other nodes, and will be made again")
     }
 
@@ -225,16 +272,7 @@ impl StateMachine for Machine {
     }
 
     fn begin(&mut self, index: Index, era: Era) -> io::Result<()> {
-        self.take_step(index, Step::Begin(era), &[]).map(drop)
-    }
-
-    fn pass_time(&mut self, index: Index, elapsed_ms: u64) -> io::Result<()> {
-        if hawser_replica::is_started(&self.rows()) && hawser_tree::View::new(&self.rows()).needs_ticks() {
-            self.take_step(index, Step::Own(Command::Tick { elapsed_ms }), &[])?;
-        }
-        *self.published.time_passed_at.lock() = Instant::now();
-        *self.published.time_passed.lock() += Duration::from_millis(elapsed_ms);
-        Ok(())
+        self.take_own_step(index, Step::Begin(era))
     }
 
     fn recall(&mut self, command: &[u8]) -> io::Result<()> {
@@ -255,10 +293,26 @@ impl StateMachine for Machine {
         }
     }
 
-    fn execute(&mut self, index: Index, command: &[u8]) -> io::Result<Bytes> {
-        let order = decode(command)?;
-        self.pins.extend(order.cargo.unload(&self.content, Purpose::Logged).map_err(io::Error::other)?);
-        Ok(codec::encode(&self.take_step(index, Step::Order(index.0, order), command)?).into())
+    fn execute(&mut self, index: Index, elapsed_ms: u64, commands: &[Bytes]) -> io::Result<Vec<Bytes>> {
+        let mut steps = Vec::new();
+        if elapsed_ms > 0 {
+            if hawser_replica::is_started(&self.rows()) && hawser_tree::View::new(&self.rows()).needs_ticks()
+            {
+                steps.push((Arc::new(Step::Own(Command::Tick { elapsed_ms })), &[][..]));
+            }
+            *self.published.time_passed_at.lock() = Instant::now();
+            *self.published.time_passed.lock() += Duration::from_millis(elapsed_ms);
+        }
+        let ticks = steps.len();
+        for command in commands {
+            let order = decode(command)?;
+            self.pins.extend(order.cargo.unload(&self.content, Purpose::Logged).map_err(io::Error::other)?);
+            steps.push((Arc::new(Step::Order(index.0, order)), command));
+        }
+        Ok(self.take_steps(index, &steps)?[ticks..]
+            .iter()
+            .map(|answer| codec::encode(answer).into())
+            .collect())
     }
 
     fn commit(&mut self, position: Index, notes: &[(u64, Option<Bytes>)]) -> io::Result<()> {

@@ -201,11 +201,7 @@ impl Applier {
             position.leader = Some(log_id.leader_id);
             position.cold_at = if cold { Some(log_id.index) } else { position.cold_at };
         }
-        if batch.elapsed_ms > 0 {
-            self.machine.pass_time(index, batch.elapsed_ms)?;
-        }
-        let replies = batch.commands.iter().map(|command| self.machine.execute(index, command));
-        let replies = replies.collect::<io::Result<_>>()?;
+        let replies = self.machine.execute(index, batch.elapsed_ms, &batch.commands)?;
         *session = Some(Arc::new(Session { run: batch.run, serial: batch.serial, index, replies }));
         Ok(())
     }

@@ -43,12 +43,6 @@ pub trait StateMachine: Send + 'static {
     /// Comes before the first command of each era, and counts as a command.
     fn begin(&mut self, index: Index, era: Era) -> io::Result<()>;
 
-    /// Says that time has passed, by the leader's monotonic clock, and counts as a command. Time
-    /// passes only with batches, so whoever waits for it must submit something now and then.
-    fn pass_time(&mut self, _index: Index, _elapsed_ms: u64) -> io::Result<()> {
-        Ok(())
-    }
-
     /// At start, shows the machine each command in the log that its notes already cover, in case a
     /// crash kept the notes and lost what only [`finish_sync`](Self::finish_sync) makes durable.
     /// Before a snapshot is installed, shows it those that it will now never execute.
@@ -56,9 +50,12 @@ pub trait StateMachine: Send + 'static {
         Ok(())
     }
 
-    /// Executes a command on top of all earlier ones. The reply is kept in a note until the
-    /// submitting node submits again.
-    fn execute(&mut self, index: Index, command: &[u8]) -> io::Result<Bytes>;
+    /// Executes a batch on top of all earlier ones, and returns a reply for each command. Those are kept in a
+    /// note until the submitting node submits again.
+    ///
+    /// Before the commands, `elapsed_ms` pass, by the leader's monotonic clock. Time passes only with
+    /// batches, so whoever waits for it must submit something now and then.
+    fn execute(&mut self, index: Index, elapsed_ms: u64, commands: &[Bytes]) -> io::Result<Vec<Bytes>>;
 
     /// Atomically writes everything since the last commit together with `notes`, where `None`
     /// deletes a note, and shows it to readers.

@@ -26,8 +26,12 @@ impl Evidence {
         Self { kept: paths.filter_map(|path| Some(path.file_stem()?.to_str()?.to_owned())).collect(), dir }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.kept.is_empty()
+    }
+
     pub fn has(&self, id: StepId) -> bool {
-        !self.kept.is_empty() && self.kept.contains(&id.to_string())
+        !self.is_empty() && self.kept.contains(&id.to_string())
     }
 
     /// Keeps an account in words, and the command as the log has it.

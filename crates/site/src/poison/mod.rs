@@ -156,15 +156,14 @@ impl Site {
         let step = Arc::new(Step::Order(view.position.0 + 1, stamped));
         let attempt = Attempt {
             snapshot: view.rows,
-            changes: Arc::default(),
-            step: step.clone(),
+            steps: vec![step.clone()],
             skips_replica: false,
             is_trial: true,
             jury: jury.clone(),
         };
         let (passed, is_lost) = crate::blocking(move || {
             let mut worker = Worker::default();
-            (attempt.run(&mut worker, PATIENCE).is_ok(), worker.is_lost())
+            (attempt.run(Arc::default(), &mut worker, PATIENCE).1.is_none(), worker.is_lost())
         })
         .await;
         // A lost thread keeps its memory, so whoever insists waits ever longer.

@@ -1,11 +1,16 @@
-//! Executing one step so that a bug in it changes nothing.
+//! Executing steps so that a bug in one changes nothing, and costs none of those before it.
+//!
+//! They go to the watched thread together, since waking it takes about as long as a step. Each is added to the
+//! [`Outcome`] as it ends. So if the third of five never does, the outcome has the first two, and the fault.
 
+use std::mem::take;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_contain::{Fault, Watch, Worker};
 use hawser_store::Snapshot;
 use hawser_tree::storage::{Changed, Changes, Key, Reads, Rows, Scan, Table, Txn};
+use parking_lot::Mutex;
 
 use super::Jury;
 use crate::order::{Answer, Effects, Executor, Step};
@@ -13,12 +18,13 @@ use crate::order::{Answer, Effects, Executor, Step};
 /// How long a step may compute without coming to a row that it has not read before. Most take a millisecond in all.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 
-/// A step, and the rows that it is to be executed on.
+/// An attempt begins no more steps after this long, so that none pays for the slowness of another.
+const LONGEST_ATTEMPT: Duration = Duration::from_millis(50);
+
+/// Some steps, and the rows that they are to be executed on.
 pub(crate) struct Attempt {
     pub snapshot: Snapshot,
-    /// What earlier steps have changed since.
-    pub changes: Arc<Changes>,
-    pub step: Arc<Step>,
+    pub steps: Vec<Arc<Step>>,
     /// See [`Executor::skips_replica`].
     pub skips_replica: bool,
     /// It runs beside the site log, and so must leave the store's threads to that.
@@ -27,37 +33,74 @@ pub(crate) struct Attempt {
     pub jury: Arc<Jury>,
 }
 
-/// What a step came to.
+/// What the steps that have ended came to.
+#[derive(Default)]
 pub(crate) struct Outcome {
-    pub answer: Answer,
-    pub changes: Changes,
+    /// One for each, in order.
+    pub answers: Vec<Answer>,
+    /// On top of those that the attempt was given.
+    pub changes: Arc<Changes>,
     pub effects: Effects,
+    /// Whether the attempt has stopped of its own accord.
+    is_over: bool,
 }
 
 impl Attempt {
-    pub fn run(self, worker: &mut Worker, patience: Duration) -> Result<Outcome, Fault> {
-        let is_trial = self.is_trial;
-        let outcome = worker.run(patience, move |watch| {
-            let outcome = self.execute(watch);
+    /// Executes the first step, and as a rule all. `changes` are what earlier steps have done to the snapshot.
+    /// A fault is that of the first step without an answer.
+    pub fn run(
+        self,
+        changes: Arc<Changes>,
+        worker: &mut Worker,
+        patience: Duration,
+    ) -> (Outcome, Option<Fault>) {
+        let (is_trial, outcome) =
+            (self.is_trial, Arc::new(Mutex::new(Outcome { changes, ..Outcome::default() })));
+        let shared = outcome.clone();
+        let ended = worker.run(patience, move |watch| {
+            self.execute_all(watch, &shared);
             watch.outside(|| drop(self));
-            outcome
         });
         if worker.is_lost() && !is_trial {
             hawser_store::replace_readers();
         }
-        outcome
+        let outcome = take(&mut *outcome.lock());
+        let fault = ended.err().filter(|_| !outcome.is_over);
+        (outcome, fault)
     }
 
-    fn execute(&self, watch: &Watch) -> Outcome {
+    fn execute_all(&self, watch: &Watch, outcome: &Mutex<Outcome>) {
+        let began = watch.outside(Instant::now);
+        for step in &self.steps {
+            let (answer, changes, effects) =
+                self.execute(watch, step, watch.outside(|| outcome.lock().changes.clone()));
+            let is_over = watch.outside(|| {
+                let mut outcome = outcome.lock();
+                outcome.answers.push(answer);
+                Arc::make_mut(&mut outcome.changes).absorb(changes);
+                outcome.is_over = outcome.answers.len() == self.steps.len()
+                    || effects.misstep.is_some()
+                    || began.elapsed() > LONGEST_ATTEMPT;
+                outcome.effects.misstep = effects.misstep;
+                outcome.effects.absorb(effects);
+                outcome.is_over
+            });
+            if is_over {
+                return;
+            }
+        }
+    }
+
+    fn execute(&self, watch: &Watch, step: &Step, earlier: Arc<Changes>) -> (Answer, Changes, Effects) {
         let stored = Watched { rows: &self.snapshot, watch, is_alone: self.is_trial };
-        let (rows, mut effects) = (Changed::resume(&stored, &*self.changes), Effects::default());
+        let (rows, mut effects) = (Changed::resume(&stored, &*earlier), Effects::default());
         let mut executor =
             Executor { txn: Txn::new(&rows), effects: &mut effects, skips_replica: self.skips_replica };
-        let answer = executor.step(&self.step);
+        let answer = executor.step(step);
         let changes = executor.txn.into_changes();
         #[cfg(debug_assertions)]
         super::planted::strike(watch, &self.jury.dir, &changes);
-        Outcome { answer, changes, effects }
+        (answer, changes, effects)
     }
 }
 

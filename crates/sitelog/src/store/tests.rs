@@ -21,8 +21,8 @@ impl StateMachine for Rowless {
     fn begin(&mut self, _: Index, _: Era) -> io::Result<()> {
         Ok(())
     }
-    fn execute(&mut self, _: Index, _: &[u8]) -> io::Result<Bytes> {
-        Ok(Bytes::new())
+    fn execute(&mut self, _: Index, _: u64, commands: &[Bytes]) -> io::Result<Vec<Bytes>> {
+        Ok(vec![Bytes::new(); commands.len()])
     }
     fn commit(&mut self, _: Index, _: &[(u64, Option<Bytes>)]) -> io::Result<()> {
         Ok(())

@@ -69,12 +69,14 @@ impl StateMachine for Ledger {
         Ok(())
     }
 
-    fn execute(&mut self, _: Index, command: &[u8]) -> io::Result<Bytes> {
+    fn execute(&mut self, _: Index, _: u64, commands: &[Bytes]) -> io::Result<Vec<Bytes>> {
         let mut disk = self.disk.lock();
-        let place = disk.committed.rows.len() + self.pending.len();
-        disk.executed += 1;
-        self.pending.push(Bytes::copy_from_slice(command));
-        Ok(place.to_string().into())
+        let first = disk.committed.rows.len() + self.pending.len();
+        for command in commands {
+            disk.executed += 1;
+            self.pending.push(Bytes::copy_from_slice(command));
+        }
+        Ok((first..first + commands.len()).map(|place| place.to_string().into()).collect())
     }
 
     fn commit(&mut self, _: Index, notes: &[(u64, Option<Bytes>)]) -> io::Result<()> {
