@@ -2,12 +2,15 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use hawser_model::NodeId;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::{Answer, MAX_CALL_BYTES, Net, Service, Shared, Stream, frame, socket};
@@ -19,7 +22,15 @@ const LEAST_REQUEST_BYTES: usize = 64 << 10;
 
 pub(crate) type Handlers = Mutex<HashMap<Service, Arc<dyn Fn(NodeId, Bytes) -> Answer + Send + Sync>>>;
 
+/// See [`Net::answer_on`].
+pub(crate) type Homes = Mutex<HashMap<Service, Handle>>;
+
 impl Net {
+    /// Has later connections to `service` read, handled and answered by `runtime`, so that a call wakes no other thread.
+    pub fn answer_on(&self, service: Service, runtime: Handle) {
+        self.shared.homes.lock().insert(service, runtime);
+    }
+
     /// Answers calls to `service` from now on, in place of any earlier handler.
     ///
     /// `handler` is called in the order in which a caller sent its requests. The futures that it returns
@@ -34,7 +45,25 @@ impl Net {
     }
 }
 
-pub(crate) async fn connection(shared: Arc<Shared>, stream: Stream, caller: NodeId, service: Service) {
+/// Answers the calls on a connection that has been accepted, on a task of its own.
+pub(crate) fn take_on(
+    shared: &Arc<Shared>,
+    mut stream: Stream,
+    caller: NodeId,
+    service: Service,
+) -> io::Result<()> {
+    let home = shared.homes.lock().get(&service).cloned();
+    let _entered = home.as_ref().map(Handle::enter);
+    if home.is_some() {
+        // A socket is watched by the runtime in which it was made.
+        let (tcp, _) = stream.get_mut();
+        *tcp = TcpStream::from_std(tcp.as_fd().try_clone_to_owned()?.into())?;
+    }
+    shared.spawn(connection(shared.clone(), stream, caller, service));
+    Ok(())
+}
+
+async fn connection(shared: Arc<Shared>, stream: Stream, caller: NodeId, service: Service) {
     if let Err(error) = answer_all(&shared, stream, caller, service).await {
         tracing::trace!(node = %caller, ?service, %error, "a neighbour's connection ended");
     }

@@ -14,6 +14,7 @@ mod duties;
 mod founding;
 mod leases;
 mod locks;
+mod log_thread;
 mod machine;
 mod order;
 mod poison;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hawser_model::{Founding, Genesis, Member, Tenure};
 use hawser_net::{Net, NodeAddr, Service};
 use hawser_replica::Command;
-use hawser_sitelog::{self as sitelog, SiteLog, Transport};
+use hawser_sitelog::{self as sitelog, Transport};
 use hawser_store::Store;
 use tokio::sync::watch;
 
@@ -19,7 +19,7 @@ use crate::changes::Published;
 use crate::machine::Machine;
 use crate::order::Order;
 use crate::poison::Jury;
-use crate::{Shared, Site, or_wait};
+use crate::{Shared, Site, log_thread, or_wait};
 
 /// Where a data directory has the metadata.
 pub const ROWS_DIR: &str = "rows";
@@ -105,12 +105,8 @@ impl Site {
         let store = store.with_ballast(ballast.clone());
         let log_config =
             sitelog::Config { ballast, ..sitelog::Config::new(config.dir.join(LOG_DIR), me, seeds) };
-        let opened = SiteLog::open(
-            log_config,
-            Machine::new(store, content.clone(), published.clone(), jury.clone()),
-            Calls(net.clone()),
-        )
-        .await;
+        let machine = Machine::new(store, content.clone(), published.clone(), jury.clone());
+        let opened = log_thread::open(log_config, machine, Calls(net.clone()), &net).await;
         let log = opened.map_err(|error| match damage {
             Some(damage) => StartError::BeyondRepair(damage, error),
             None => StartError::Log(error),

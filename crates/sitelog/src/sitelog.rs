@@ -478,6 +478,12 @@ impl SiteLog {
         self.node().until_stopped().await
     }
 
+    /// Ends when the log has stopped and closed its files. It does not keep the log running.
+    pub fn closed(&self) -> impl Future<Output = ()> + use<> {
+        let mut closed = self.0.closed.clone();
+        async move { _ = closed.changed().await }
+    }
+
     /// Hands the leadership over, stops, syncs the machine and drops it.
     pub async fn shutdown(&self) {
         let node = self.node();
@@ -492,7 +498,7 @@ impl SiteLog {
         };
         tokio::time::timeout(HAND_OVER_PATIENCE, hand_over).await.ok();
         node.stop(Stopped::ShutDown);
-        self.0.closed.clone().changed().await.ok();
+        self.closed().await;
     }
 }
 
