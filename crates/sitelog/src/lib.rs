@@ -20,6 +20,7 @@ mod fitness;
 mod group;
 mod handler;
 mod history;
+mod laggards;
 mod link;
 mod machine;
 mod membership;

@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -89,6 +90,10 @@ impl Lane {
                 first = self.queue.recv() => first,
             };
             let Some(first) = first else { return };
+            let hold = self.node.machine.laggards.lock().hold(Instant::now());
+            if !hold.is_zero() {
+                tokio::time::sleep(hold).await;
+            }
             let (mut commands, mut callers, mut bytes, mut sync) = (Vec::new(), Vec::new(), 0, false);
             let waiting = std::iter::once(first).chain(std::iter::from_fn(|| self.queue.try_recv().ok()));
             for Submission { command, handling, done } in waiting.filter(|waiting| !waiting.done.is_closed())

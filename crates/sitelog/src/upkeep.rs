@@ -81,6 +81,7 @@ pub(crate) async fn watch_peers(node: Arc<Node>) {
         }
         node.link.deaf.store(!node.hears_majority(DEAF_AFTER), Ordering::Relaxed);
         node.measure_pace();
+        node.look_for_laggards();
         node.publish_group();
         tokio::time::sleep(if node.standing() == Standing::Trusted { PERIOD } else { PERIOD / 4 }).await;
     }
@@ -170,6 +171,14 @@ impl Node {
         let peers = self.link.peers.lock();
         let answers = |id| id == self.id() || peers.answered_within(id, within);
         roster.get_joint_config().iter().all(|voters| is_majority(voters, answers))
+    }
+
+    fn look_for_laggards(&self) {
+        let (own, members) = (self.machine.index.borrow().0, self.machine.members());
+        let reports = self.link.peers.lock().reports().into_iter();
+        let others = reports.filter(|(id, _)| members.roster.get_node(id).is_some());
+        let others = others.filter_map(|(id, report)| Some((id, report.point?.index))).collect();
+        self.machine.laggards.lock().look(Instant::now(), own, &others);
     }
 
     pub fn publish_group(&self) {
