@@ -19,7 +19,7 @@ const CLOSE_BEHIND: Duration = Duration::from_millis(300);
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 const REST_PER_WORK: u32 = 4;
-const LONGEST_REST: Duration = Duration::from_millis(150);
+const LONGEST_REST: Duration = Duration::from_millis(750);
 
 /// A node that is simply too slow for its site must not set the pace for good.
 const LONGEST_HELP: Duration = Duration::from_secs(60);
@@ -107,6 +107,6 @@ mod tests {
     #[test]
     fn neither_long_work_nor_a_slow_node_holds_the_site_for_long() {
         let holds = holds(700, 10 * LOOK, |own| Some(own / 2));
-        assert_eq!((holds.iter().max(), holds[699]), (Some(&150), 0));
+        assert_eq!((holds.iter().max(), holds[699]), (Some(&750), 0));
     }
 }
