@@ -1,17 +1,14 @@
 //! How much of other sites' work goes in one slice.
 //!
-//! A slice takes a round of the site log, and the time to execute it. Only the second does any work, and a call that
-//! comes just after it has begun waits for both. So while people are at work, executing may take twice as long as
-//! the rest of a round: two thirds of the time is then useful, on any disk and processor, and a save at worst
-//! doubles. If a round takes 3 ms and an entry 10 µs, a slice has 600 entries.
+//! Every slice costs a round of the site log, a sync, and a look at this site's tentative operations, so large ones
+//! are several times as fast. But a call that comes just after one has begun waits for all of it. So a slice holds what
+//! can be executed in a set time, going by the last ones: at 20 µs an entry, 800 while people are at work.
 
 use std::time::Duration;
 
-/// The bounds on executing a slice while people are at work. The upper one always holds.
-const SHORTEST: Duration = Duration::from_millis(4);
-const LONGEST: Duration = Duration::from_millis(40);
-
-const WORK_PER_ROUND: u32 = 2;
+/// How long a slice is to take while people are at work, and otherwise.
+pub(super) const SHORT: Duration = Duration::from_millis(16);
+const LONG: Duration = Duration::from_millis(64);
 
 /// What a slice holds.
 #[derive(Clone, Copy)]
@@ -41,18 +38,13 @@ impl Work {
 
 #[derive(Default)]
 pub(super) struct Gauge {
-    /// What a round has lately taken, beside executing.
-    round: Duration,
     /// What one unit of each [`Work`] has lately taken to execute.
     costs: [Option<Duration>; 2],
 }
 
 impl Gauge {
-    /// Notes that a slice of `size` took so long to execute, and so long `in_all`.
-    pub fn note(&mut self, work: Work, size: u64, executing: Duration, in_all: Duration) {
-        // One stall of the disk says little of the next round.
-        let round = in_all.saturating_sub(executing).min(2 * self.round + SHORTEST);
-        self.round = (7 * self.round + round) / 8;
+    /// Notes that a slice of `size` took so long to execute.
+    pub fn note(&mut self, work: Work, size: u64, executing: Duration) {
         // The time of a smaller one is mostly what any command takes.
         if 2 * size >= work.least() {
             let (cost, now) = (&mut self.costs[work as usize], executing / size as u32);
@@ -62,10 +54,7 @@ impl Gauge {
 
     /// How much `work` the next slice may hold.
     pub fn size(&self, work: Work, people_are_at_work: bool) -> u64 {
-        let time = match people_are_at_work {
-            true => (WORK_PER_ROUND * self.round).clamp(SHORTEST, LONGEST),
-            false => LONGEST,
-        };
+        let time = if people_are_at_work { SHORT } else { LONG };
         match self.costs[work as usize] {
             Some(cost) => {
                 ((time.as_nanos() / cost.as_nanos().max(1)) as u64).clamp(work.least(), work.most())
@@ -80,27 +69,21 @@ impl Gauge {
 mod tests {
     use super::*;
 
-    /// The size that slices settle at, where a round and an entry take so many microseconds.
-    fn settled(round_us: u64, entry_us: u64, people_are_at_work: bool) -> u64 {
+    /// The size that slices settle at, where each takes so many microseconds, and so many more for each entry.
+    fn settled(fixed_us: u64, entry_us: u64, people_are_at_work: bool) -> u64 {
         let mut gauge = Gauge::default();
         for _ in 0..200 {
             let size = gauge.size(Work::Entries, people_are_at_work);
-            let executing = Duration::from_micros(size * entry_us);
-            gauge.note(Work::Entries, size, executing, executing + Duration::from_micros(round_us));
+            gauge.note(Work::Entries, size, Duration::from_micros(fixed_us + size * entry_us));
         }
         gauge.size(Work::Entries, people_are_at_work)
     }
 
     #[test]
     fn a_slice_takes_its_time_whatever_an_entry_costs() {
-        assert_eq!([5, 10, 40].map(|entry_us| settled(500, entry_us, true)), [800, 400, 100]);
-        assert_eq!([5, 40].map(|entry_us| settled(500, entry_us, false)), [2048, 1000]);
-        assert_eq!(settled(500, 5000, true), 64, "it always gets on");
-    }
-
-    #[test]
-    fn slow_rounds_make_longer_slices_but_no_long_waits() {
-        assert!((599..=600).contains(&settled(3_000, 10, true)));
-        assert_eq!(settled(2_000_000, 40, true), 1000);
+        assert_eq!([5, 20, 160].map(|entry_us| settled(0, entry_us, true)), [2048, 800, 100]);
+        assert_eq!([5, 160].map(|entry_us| settled(0, entry_us, false)), [2048, 400]);
+        assert_eq!(settled(0, 5000, true), 64, "it always gets on");
+        assert!((390..=400).contains(&settled(8000, 20, true)), "half of its time is fixed");
     }
 }

@@ -1,8 +1,8 @@
 //! Other sites' work, and how it gives way to the people at this one.
 //!
 //! The site log executes one thing at a time, so a call waits for whatever is ahead of it. Other sites' work
-//! therefore goes in slices, which are [sized by the time](gauge) that the last ones took. While people are at work a
-//! slice takes about as long as a save, and none starts in the middle of one.
+//! therefore goes in slices, which are [sized by the time](gauge) that the last ones took. While people are at work
+//! they are short, and none starts in the middle of a save.
 
 mod gauge;
 
@@ -24,7 +24,7 @@ const AT_WORK_FOR: Duration = Duration::from_secs(10);
 const LULL: Duration = Duration::from_millis(4);
 
 /// The longest that one slice waits for a lull.
-const PATIENCE: Duration = Duration::from_millis(12);
+const PATIENCE: Duration = gauge::SHORT;
 
 /// How many tentative operations a slice may redo for each entry that it may take in.
 const EFFORT_PER_WEIGHT: u64 = 8;
@@ -82,7 +82,7 @@ impl Site {
         *patience = PATIENCE.min(left + began.elapsed());
         let reply = answer.into_reply();
         if let (Some((work, size)), Ok(Reply::Done)) = (size, &reply) {
-            self.0.slices.gauge.lock().note(work, size, self.0.log.background_took(), began.elapsed());
+            self.0.slices.gauge.lock().note(work, size, self.0.log.background_took());
         }
         reply
     }
