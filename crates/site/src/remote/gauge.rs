@@ -7,8 +7,11 @@
 use std::time::Duration;
 
 /// How long a slice is to take while people are at work, and otherwise.
-pub(super) const SHORT: Duration = Duration::from_millis(16);
-const LONG: Duration = Duration::from_millis(64);
+const SHORT: Duration = Duration::from_millis(16);
+pub(super) const LONG: Duration = Duration::from_millis(48);
+
+/// On a slow machine the fixed costs alone would fill a short slice. It may be long, up to this many times the least size.
+const WORTHWHILE: u64 = 8;
 
 /// What a slice holds.
 #[derive(Clone, Copy)]
@@ -54,14 +57,13 @@ impl Gauge {
 
     /// How much `work` the next slice may hold.
     pub fn size(&self, work: Work, people_are_at_work: bool) -> u64 {
-        let time = if people_are_at_work { SHORT } else { LONG };
-        match self.costs[work as usize] {
-            Some(cost) => {
-                ((time.as_nanos() / cost.as_nanos().max(1)) as u64).clamp(work.least(), work.most())
-            }
-            None if people_are_at_work => work.least(),
-            None => work.most() / 2,
-        }
+        let Some(cost) = self.costs[work as usize] else {
+            return if people_are_at_work { work.least() } else { work.most() / 2 };
+        };
+        let fits_in = |time: Duration| (time.as_nanos() / cost.as_nanos().max(1)) as u64;
+        let wanted =
+            if people_are_at_work { fits_in(SHORT).max(WORTHWHILE * work.least()) } else { u64::MAX };
+        wanted.min(fits_in(LONG)).clamp(work.least(), work.most())
     }
 }
 
@@ -81,9 +83,9 @@ mod tests {
 
     #[test]
     fn a_slice_takes_its_time_whatever_an_entry_costs() {
-        assert_eq!([5, 20, 160].map(|entry_us| settled(0, entry_us, true)), [2048, 800, 100]);
-        assert_eq!([5, 160].map(|entry_us| settled(0, entry_us, false)), [2048, 400]);
+        assert_eq!([5, 20, 50, 160].map(|entry_us| settled(0, entry_us, true)), [2048, 800, 512, 300]);
+        assert_eq!([5, 50].map(|entry_us| settled(0, entry_us, false)), [2048, 960]);
         assert_eq!(settled(0, 5000, true), 64, "it always gets on");
-        assert!((390..=400).contains(&settled(8000, 20, true)), "half of its time is fixed");
+        assert_eq!(settled(20_000, 20, true), 512, "a fixed cost does not keep slices small");
     }
 }

@@ -24,7 +24,7 @@ const AT_WORK_FOR: Duration = Duration::from_secs(10);
 const LULL: Duration = Duration::from_millis(4);
 
 /// The longest that one slice waits for a lull.
-const PATIENCE: Duration = gauge::SHORT;
+const PATIENCE: Duration = gauge::LONG;
 
 /// How many tentative operations a slice may redo for each entry that it may take in.
 const EFFORT_PER_WEIGHT: u64 = 8;
