@@ -67,6 +67,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [One bad command costs one command](poison-commands.md)
 - [Bytes inside a site](bytes-in-a-site.md)
 - [What a small save costs](small-saves.md)
+- [Cheaper rounds, slices by time, and a node that is behind](rounds.md)
 - [What is in the tail of a save](stalls.md)
 
 ## Storage

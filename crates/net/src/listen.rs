@@ -102,7 +102,7 @@ async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
                 Refusal::OtherNode
             } else if shared.handlers.lock().contains_key(&service) {
                 greeting::answer(&mut stream, Ok(())).await?;
-                return serve::take_on(&shared, stream, peer.node, service);
+                return serve::take_on(shared, stream, peer.node, service);
             } else {
                 Refusal::Starting
             }

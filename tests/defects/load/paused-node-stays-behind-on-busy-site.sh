@@ -21,8 +21,9 @@ control || must lab resume bergen-3
 back=$(saves_so_far) began=$SECONDS
 missed=$((back - before))
 
-beside eval 'SAVE_S=300 save "$(mnt bergen-3)/note" "at work" 2>/dev/null && saves_so_far >"$T/saved"'
-within 300 eval '[ -s "$T/saved" ] || [ $(($(saves_so_far) - back)) -gt $((missed > 1000 ? missed : 1000)) ]'
+(SAVE_S=300 save "$(mnt bergen-3)/note" "at work" 2>/dev/null && saves_so_far >"$T/saved") &
+STARTED+=($!)
+until [ -s "$T/saved" ] || (($(saves_so_far) - back > (missed > 1000 ? missed : 1000) || SECONDS - began > 300)); do sleep 0.3; done
 [ -s "$T/saved" ] && holds "it had missed $missed saves, and answered after $(($(<"$T/saved") - back)) more, in $((SECONDS - began)) s"
 SAVE_S=60 save "$(mnt bergen-1)/other" "at work" || untried "the other nodes do not serve either"
 shows "it had missed $missed saves, and had not answered one after $(($(saves_so_far) - back)) more, in $((SECONDS - began)) s"
