@@ -86,7 +86,7 @@ struct Shared {
     stopwatch: stopwatch::Stopwatch,
     /// Its reading when a call from this node last took a name from a file.
     vacated_at: watch::Sender<Duration>,
-    slices: remote::Slices,
+    remote_turn: remote::Turn,
     ready: watch::Sender<bool>,
     leading: watch::Sender<bool>,
     tasks: Mutex<JoinSet<()>>,

@@ -127,7 +127,7 @@ impl Site {
             opened: Default::default(),
             stopwatch: crate::stopwatch::Stopwatch::new(),
             vacated_at: Default::default(),
-            slices: Default::default(),
+            remote_turn: Default::default(),
             ready: watch::Sender::new(false),
             leading: watch::Sender::new(false),
             tasks: Default::default(),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
@@ -76,8 +76,6 @@ pub(crate) struct Progress {
     pub members: Arc<Members>,
     /// This node's own.
     pub sessions: Sessions,
-    /// See [`SiteLog::background_took`](crate::SiteLog::background_took).
-    pub background_took: Duration,
     history: Arc<History>,
 }
 
@@ -156,15 +154,12 @@ struct Applier {
     failed: bool,
     /// The furthest that it has been in this run.
     reached: Index,
-    background_took: Duration,
     progress: watch::Sender<Progress>,
     index: watch::Sender<Index>,
 }
 
 impl Applier {
-    fn apply(&mut self, entries: Vec<Entry>, laggards: &Mutex<Laggards>) -> io::Result<()> {
-        let began = Instant::now();
-        let is_background = entries.first().is_some_and(|entry| handling(entry) == Handling::Background);
+    fn apply(&mut self, entries: Vec<Entry>) -> io::Result<()> {
         let mut changed = BTreeSet::from([POSITION]);
         let (history, cold_at) = (self.state.history.clone(), self.state.position.cold_at);
         for Entry { log_id, payload } in entries {
@@ -186,12 +181,7 @@ impl Applier {
             self.state.position.applied = Some(log_id);
         }
         changed.extend((!Arc::ptr_eq(&history, &self.state.history)).then_some(HISTORY));
-        self.commit(&changed, |applier| {
-            laggards.lock().note_work(Instant::now(), began.elapsed());
-            if is_background {
-                applier.background_took = began.elapsed();
-            }
-        })?;
+        self.commit(&changed)?;
         // After a power cut too, a site that was restored must know a disk from its abandoned history for a rival.
         if self.state.position.cold_at != cold_at { self.machine.sync() } else { Ok(()) }
     }
@@ -231,15 +221,13 @@ impl Applier {
         *roster = Roster::new(Some(log_id), membership);
     }
 
-    /// Calls `take_stock` before any caller can hear of the commit.
-    fn commit(&mut self, changed: &BTreeSet<u64>, take_stock: impl FnOnce(&mut Self)) -> io::Result<()> {
+    fn commit(&mut self, changed: &BTreeSet<u64>) -> io::Result<()> {
         let notes: Vec<_> = changed.iter().map(|&key| (key, self.state.note(key))).collect();
         self.machine.commit(self.index(), &notes)?;
         // After a power cut, a site must not wait to hear from a node that it had removed.
         if changed.contains(&MEMBERS) {
             self.machine.sync()?;
         }
-        take_stock(self);
         self.publish();
         Ok(())
     }
@@ -255,7 +243,6 @@ impl Applier {
             behind: self.index() < self.reached,
             members: self.state.members.clone(),
             sessions: self.state.sessions.get(&self.me).cloned().unwrap_or_default(),
-            background_took: self.background_took,
             history: self.state.history.clone(),
         });
         self.index.send_replace(self.index());
@@ -278,7 +265,7 @@ impl Applier {
         self.machine.finish_sync()()?;
         self.machine.clear()?;
         pieces.try_for_each(|piece| self.machine.import(&piece?))?;
-        self.commit(&self.state.keys(), |_| ())
+        self.commit(&self.state.keys())
     }
 }
 
@@ -303,7 +290,6 @@ impl Machine {
             state: State::default(),
             failed: true,
             reached: Index(0),
-            background_took: Duration::ZERO,
             progress,
             index,
         };
@@ -376,7 +362,11 @@ impl Machine {
 
     pub async fn apply_entries(&self, entries: Vec<Entry>) -> io::Result<()> {
         let laggards = self.laggards.clone();
-        self.with(move |applier| applier.apply(entries, &laggards)).await
+        self.with(move |applier| {
+            let began = Instant::now();
+            applier.apply(entries).inspect(|()| laggards.lock().note_work(Instant::now(), began.elapsed()))
+        })
+        .await
     }
 
     /// See [`StateMachine::recall`].

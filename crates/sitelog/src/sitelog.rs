@@ -356,11 +356,6 @@ impl SiteLog {
         }
     }
 
-    /// How long this node took to execute and commit the last [`Handling::Background`] batch.
-    pub fn background_took(&self) -> Duration {
-        self.node().machine.progress.borrow().background_took
-    }
-
     /// How far this node has applied the log.
     pub fn applied(&self) -> watch::Receiver<Index> {
         self.node().machine.index.clone()
