@@ -39,3 +39,20 @@ Holding a "stored" entry back for the next batch was not built. In a busy fleet 
 | MB | 312, 563, 314 | 163, 140, 119 |
 
 The earlier program also lacked some later work on content's streams, so not all of the working memory is this change's gain.
+
+With [hubs](../docs/network.md#hubs) as well, one run each in turn, on four cores at a load of 250 to 330. The new program is a debug build, so its processor time cannot be compared.
+
+| Primary, office, vessel, at work | 7106f08 | Now |
+|---|---|---|
+| Threads | 107, 101, 82 | 41, 41, 43 |
+| MB | 408, 315, 363 | 131, 119, 103 |
+| kB/s sent | 57.8, 4.0, 2.5 | 36.5, 4.0, 1.3 |
+| An office's save at another: median and worst, s | 0.92, 1.57 | 0.67, 0.74 |
+
+A run that shared its cores with eight other fleets took 3.0 and 6.2 s.
+
+## What is left
+
+- The streams for fresh saves never rest. They take about 2 MB for each pair of offices at once, and their windows can fill to several times that.
+- The receiving end of a stream keeps its large window until the next message comes.
+- One pacer for all of a site's links was not built. A slow site now trades with one hub, and four senders overflow a link by 1% in the pace's simulator. Nineteen still do by a fifth.
