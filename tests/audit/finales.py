@@ -3,24 +3,34 @@ import hashlib
 import os
 import re
 import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 
-from clients import STYLES, get, put, store
-from content import fresh, make
-from fleet import SITES, address_of, nodes_of, site_of
-from judge import GONE, RESTORES
+from clients import OWNER, SNOOP, STYLES, get, put, store
+from content import fresh, make, pack
+from fleet import LINKS, SITES, VESSELS, address_of, nodes_of, site_of
+from judge import GONE, RESTORES, RETIREMENTS
 from record import now
 
 HARMLESS = ["primary-away", "resolve", "bundle", "import", "small-edit", "used-token", "free-space", "two-cuts"]
 KEYS = ["revoke", "new-authority"]
 LOSSES = ["lost-majority", "lost-site", "retire"]
 KINDS = [*HARMLESS, *RESTORES, *KEYS, *LOSSES]
+# Only in runs of hubs, and in this order.
+HUBS = ["hubs-fail", "zip-edit", "unread", "protected-history", "missing-version", "retire-absent"]
 
 
 def digest(data):
     return hashlib.sha256(data).hexdigest()[:16]
+
+
+def comes_true(question, seconds):
+    deadline = now() + seconds
+    while not (answer := question()) and now() < deadline:
+        time.sleep(0.5)
+    return bool(answer)
 
 
 class Finales:
@@ -35,8 +45,9 @@ class Finales:
         offices, backed_up = [site for site in SITES if SITES[site] > 1], sorted(self.trouble.backed_up)
         places = {"primary-away": others, "lost-majority": offices, "two-cuts": offices, "lost-site": others, "retire": others,
                   "busy-backup": backed_up, "cut-off-backup": backed_up, "new-authority": [self.primary],
-                  "revoke": [site for site in SITES if site not in self.trouble.entrusted]}
-        for choice in [[kind] for kind in HARMLESS] + [RESTORES] * (4 if "edit-after-restore" in self.trouble.kinds else 1) + [KEYS, LOSSES]:
+                  "revoke": [site for site in SITES if site not in self.trouble.entrusted],
+                  "hubs-fail": VESSELS, "missing-version": [site for site in others if SITES[site] == 1], "retire-absent": others}
+        for choice in [[kind] for kind in HARMLESS] + [RESTORES] * (4 if "edit-after-restore" in self.trouble.kinds else 1) + [KEYS, LOSSES] + [[kind] for kind in HUBS]:
             if choice := [kind for kind in choice if kind in self.trouble.kinds and places.get(kind, SITES)]:
                 kind = self.dice.choice(choice)
                 site = self.dice.choice(places.get(kind, list(SITES)))
@@ -44,7 +55,7 @@ class Finales:
                     self.got.update(changes={}, shown=[], resolved=[], flaws=[], edits={})
                     getattr(self, kind.replace("-", "_").replace("import", "bring_in"))(site)
                 self.lab("heal")
-                yield kind, [other for other in SITES if (kind, other) != ("retire", site)]
+                yield kind, [other for other in SITES if kind not in RETIREMENTS or other != site]
 
     def node(self, site):
         return self.dice.choice(nodes_of(site))
@@ -142,16 +153,22 @@ class Finales:
     def free_space(self, site):
         """Alone, with 150 MiB left on each disk, a site saves and deletes 300."""
         self.lab("cut", site)
-        fillers, path = [self.fleet.disk(node) / "filler" for node in nodes_of(site)], self.fleet.mount(self.node(site)) / "scan"
-        try:
-            for filler in fillers:
-                with filler.open("wb") as file:
-                    os.posix_fallocate(file.fileno(), 0, max(1, shutil.disk_usage(filler.parent).free - (150 << 20)))
+        path = self.fleet.mount(self.node(site)) / "scan"
+        with self.crowded(site):
             for _ in range(10):
                 put(path, self.dice.randbytes(30 << 20))
                 time.sleep(2.5)
                 path.unlink()
                 time.sleep(2.5)
+
+    @contextmanager
+    def crowded(self, site):
+        fillers = [self.fleet.disk(node) / "filler" for node in nodes_of(site)]
+        try:
+            for filler in fillers:
+                with filler.open("wb") as file:
+                    os.posix_fallocate(file.fileno(), 0, max(1, shutil.disk_usage(filler.parent).free - (150 << 20)))
+            yield
         finally:
             for filler in fillers:
                 filler.unlink(missing_ok=True)
@@ -265,6 +282,128 @@ class Finales:
             time.sleep(1)
         self.got["flaws"] += ["a retired site still confirms saves"] * confirms
         self.lab("kill", site)
+
+    def save(self, node, path, data):
+        put(self.fleet.mount(node) / path, data)
+        self.got["changes"][path] = digest(data)
+
+    def spread(self):
+        time.sleep(3)
+        self.got["flaws"] += ["the fleet did not settle"] * (not self.lab("settle", "--timeout", 100))
+
+    def shell(self, node, script, user=0):
+        """A program that has read nothing, and that no node knows."""
+        return subprocess.run(["sh", "-ec", script], cwd=self.fleet.mount(node), user=user, capture_output=True).returncode == 0
+
+    def old_versions(self, node, path):
+        """The hashes of all that the history can give."""
+        full = self.fleet.mount(node) / path
+        versions = (self.fleet.ask(node, "history", full) or {}).get("versions", [])
+        return {digest(self.fleet.on(node, "history", full, "--cat", version["id"], limit=60).stdout) for version in versions}
+
+    def hubs_fail(self, site):
+        """The offices go one after another, each in its own way. After each the vessels must still share their work, both ways."""
+        ends, gone = [self.node(vessel) for vessel in VESSELS], []
+        for office in self.dice.sample([other for other in SITES if other not in VESSELS], 3):
+            gone.append((self.dice.choice(["kill", "pause", "cut"]), office))
+            self.lab(*gone[-1])
+            for reader, path in zip(ends[::-1], [self.note(end) for end in ends]):
+                self.await_file(reader, path, 90)
+        for how, office in gone:
+            self.lab({"kill": "start", "pause": "resume", "cut": "heal"}[how], office)
+
+    def zip_edit(self, site):
+        """Of 1 MB. Two sites edit it in turn, and each time a third is killed while the edit may be on its way."""
+        for editor in [site, *self.dice.sample(list(SITES), 2)]:
+            self.save(self.node(editor), "model.zip", pack("model.zip", fresh(), 120000))
+            time.sleep(self.dice.uniform(0, 5))
+            victim = self.dice.choice([other for other in SITES if other != editor])
+            self.lab("kill", victim)
+            self.lab("start", victim)
+            self.spread()
+
+    def unread(self, site):
+        """Another site's versions are replaced and deleted. Those that nobody had read must be listed, also after a power cut, and come back."""
+        author, node = self.node(self.dice.choice([other for other in SITES if other != site])), self.node(site)
+        scripts = {"written-over": "echo new >{}", "deleted": "rm {}", "moved-over": "echo new >spare; mv spare {}", "read-first": "read line <{0}; echo new >{0}"}
+        for name in scripts:
+            self.save(author, name, f"{name} {fresh()}\n".encode())
+        self.spread()
+        for name, script in scripts.items():
+            self.got["flaws"] += [f"{name} was refused"] * (not self.shell(node, script.format(name)))
+        self.got["changes"]["read-first"] = digest(b"new\n")
+        self.lab("power-loss", site)
+        self.lab("start", site)
+        for node in nodes_of(site):
+            listed = {row["path"]: row["version"]["id"] for row in (self.fleet.ask(node, "unread") or {}).get("versions", []) if row["path"] in scripts}
+            self.got["flaws"] += [f"{node} lists {sorted(listed)} as unread"] * (set(listed) != set(scripts) - {"read-first"})
+        for name, version in listed.items():
+            self.give(node, "restore", str(self.fleet.mount(node) / name), "--version", version)
+
+    def protected_history(self, site):
+        """Alone, with 150 MiB left on each disk, one user writes over another's file and deletes a second. They then turn over 300 MiB, and fill the disk."""
+        self.lab("cut", site)
+        node, mount = self.node(site), self.fleet.mount(self.node(site))
+        (mount / "common").mkdir()
+        (mount / "common").chmod(0o777)
+        self.got["flaws"] += ["a save was refused"] * (not self.shell(node, "umask 0; for f in a b; do head -c 2M /dev/urandom >common/$f; done", OWNER))
+        saved = {path: self.hash_at(node, path) for path in ("common/a", "common/b")}
+        time.sleep(4)
+        self.got["flaws"] += ["the harm was refused"] * (not self.shell(node, "echo locked >common/a; rm common/b", SNOOP))
+        with self.crowded(site):
+            self.shell(node, "for n in $(seq 10); do head -c 30M /dev/urandom >common/scan || true; sleep 2.2; done; head -c 200M /dev/urandom >common/more", SNOOP)
+            self.got["flaws"] += [f"the history has lost {path}" for path in saved if saved[path] not in self.old_versions(node, path)]
+            shutil.rmtree(mount / "common")
+
+    def missing_version(self, site):
+        """Word of a save leaves a site, which is then restored from a backup. The bytes turn up later, in a bundle or with its newer disk."""
+        node, others, disk = self.node(site), [self.node(other) for other in SITES if other != site], str(self.fleet.folder / "bundle")
+        first, second, way = self.dice.randbytes(1000), self.dice.randbytes(2 << 20), self.dice.choice(["bundle", "disk"])
+
+        def is_recorded():
+            return any(conflict["kind"] == "lost-save" and conflict["path"] == "survey" for conflict in self.fleet.ask(others[0], "conflicts") or [])
+
+        self.save(node, "survey", first)
+        self.spread()
+        self.lab("snapshot", site, "before")
+        self.lab("reshape", site, "--rate-mbit", 0.25, "--round-trip-ms", LINKS[site][1])
+        self.save(node, "survey", second)
+        heard = comes_true(lambda: (self.fleet.ask(self.node(self.primary), "status") or {}).get("incoming_files"), 60)
+        self.lab("cut", site)
+        if way == "bundle":
+            self.give(node, "bundle", "export", disk)
+        self.lab("snapshot", site, "after")
+        self.lab("roll-back", site, "before")
+        self.lab("reshape", site, "--rate-mbit", LINKS[site][0], "--round-trip-ms", LINKS[site][1])
+        self.lab("heal")
+        self.lab("start", site)
+        self.got["flaws"] += [f"the missing version has no record (heard of: {heard})"] * (not comes_true(is_recorded, 120))
+        for other in others:
+            self.give(other, "wait", "--timeout", "80")
+            self.got["flaws"] += [f"{other} does not show the version before"] * (self.hash_at(other, "survey") != digest(first))
+        if way == "bundle":
+            self.give(self.dice.choice(others), "bundle", "apply", disk)
+        else:
+            self.lab("roll-back", site, "after")
+            self.lab("start", site)
+        self.got["flaws"] += [f"the bytes came by {way}, and the record stays"] * (not comes_true(lambda: not is_recorded(), 120))
+
+    def retire_absent(self, site):
+        """A site saves over a version that has not left it, and goes. A refusal is right only while it is away, and that version must outlast it."""
+        here, node, old = self.node(self.primary), self.node(site), self.dice.randbytes(300000)
+        self.lab("cut", site)
+        self.save(node, "log-book", old)
+        time.sleep(4)
+        self.save(node, "log-book", b"newer")
+        self.lab("heal")
+        self.give(here, "wait", "--site", site, "--timeout", "80")
+        self.lab("cut", site)
+        if self.fleet.on(here, "site", "retire", site, "--yes", limit=90).returncode:
+            self.lab("heal")
+            self.give(here, "wait", "--site", site, "--timeout", "80")
+            self.give(here, "site", "retire", site, "--yes")
+        self.lab("kill", site)
+        self.got["flaws"] += ["an old version went with the retired site"] * (digest(old) not in self.old_versions(here, "log-book"))
 
     def can_save(self, node):
         with suppress(OSError):

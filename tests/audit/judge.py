@@ -21,13 +21,15 @@ STEPS = {"in-place": {"part"}, "mmap": {"part"}, "truncate": {"part", "empty"}, 
          "recreate": {"part", "empty", "missing"}, "stale-truncate": {"part", "empty"}, "stale-rename": set(), "old-handle": {"part"},
          "stale-slow": {"missing"}, "stale-recreate": {"part", "empty", "missing"}, "stale-exchange": set(), "duplicate": {"part", "empty"},
          "stale-slow-recreate": {"part", "empty", "missing"}, "stale-previous": {"missing"}, "stale-attic": {"missing"}, "stale-folder": set(),
-         "stale-in-folder": {"part", "empty"}, "samba": {"part", "empty"}, "stale-samba": {"part", "empty"}}
+         "stale-in-folder": {"part", "empty"}, "samba": {"part", "empty"}, "stale-samba": {"part", "empty"}, "zip": set()}
 PLAIN = {"enter", "save", "read", "load", "list", "read-log", "append", "name", "tree", "unlink"}
 COMMANDS = {"verify": 30, "node": 38, "invite": 38, "join": 38, "site": 38, "wait": 33, "resolve": 31, "recover": 28, "bundle": 36, "import": 36,
-            "rekey": 37}
+            "rekey": 37, "restore": 32}
 FINALES = {"primary-away": 33, "resolve": 31, "bundle": 36, "import": 36, "old-site": 28, "busy-backup": 28, "lost-majority": 28, "lost-site": 28, "retire": 38,
-           "small-edit": 40, "used-token": 37, "free-space": 34, "two-cuts": 18, "cut-off-backup": 28, "revoke": 37, "new-authority": 37}
+           "small-edit": 40, "used-token": 37, "free-space": 34, "two-cuts": 18, "cut-off-backup": 28, "revoke": 37, "new-authority": 37,
+           "hubs-fail": 33, "zip-edit": 18, "unread": 4, "protected-history": 32, "missing-version": 1, "retire-absent": 38}
 RESTORES = ("old-site", "busy-backup", "cut-off-backup")
+RETIREMENTS = ("retire", "retire-absent")
 GONE = "gone"
 RACES = {"ENOENT", "EINVAL", "ENOTEMPTY", "ESTALE"}  # in the tree that everybody changes
 
@@ -420,9 +422,9 @@ class Judge:
         for log in self.of["log"]:
             endings = [line for line in log.lines if "panicked" in line or "lab: ended" in line and not re.search("SIGKILL|status: 0$", line)]
             self.expect(22, not endings, f"{log.node} logged {endings[:2]}")
-            restored = any(finale.kind in RESTORES for finale in self.of["finale"])
+            restored = any(finale.kind in (*RESTORES, "missing-version") for finale in self.of["finale"])
             alarms = [line for line in log.lines[:log.before_finales if restored else None] if "ALARM" in line and self.takeover == math.inf]
-            if any(finale.kind == "retire" and str(log.node).startswith(f"{finale.site}-") for finale in self.of["finale"]):
+            if any(finale.kind in RETIREMENTS and str(log.node).startswith(f"{finale.site}-") for finale in self.of["finale"]):
                 alarms = [line for line in alarms if "this site has been retired" not in line]
             self.expect(16, not alarms, f"{log.node} logged {alarms[:1]}")
 
