@@ -389,12 +389,16 @@ class Finales:
         self.got["flaws"] += [f"the bytes came by {way}, and the record stays"] * (not comes_true(lambda: not is_recorded(), 120))
 
     def retire_absent(self, site):
-        """A site saves over a version that has not left it, and goes. A refusal is right only while it is away, and that version must outlast it."""
-        here, node, old = self.node(self.primary), self.node(site), self.dice.randbytes(300000)
+        """A site saves over a version that has not left it, and goes. A refusal is right only while it is away, and that version must outlast it.
+        It is one user's and another replaces it, since a disk that has been full lately gives up root's own."""
+        here, node = self.node(self.primary), self.node(site)
         self.lab("cut", site)
-        self.save(node, "log-book", old)
+        self.shell(node, "umask 0; : >log-book")
+        self.shell(node, "head -c 300000 /dev/urandom >log-book", OWNER)
+        old = self.hash_at(node, "log-book")
         time.sleep(4)
-        self.save(node, "log-book", b"newer")
+        self.shell(node, "echo newer >log-book", SNOOP)
+        self.got["changes"]["log-book"] = digest(b"newer\n")
         self.lab("heal")
         self.give(here, "wait", "--site", site, "--timeout", "80")
         self.lab("cut", site)
@@ -403,7 +407,7 @@ class Finales:
             self.give(here, "wait", "--site", site, "--timeout", "80")
             self.give(here, "site", "retire", site, "--yes")
         self.lab("kill", site)
-        self.got["flaws"] += ["an old version went with the retired site"] * (digest(old) not in self.old_versions(here, "log-book"))
+        self.got["flaws"] += ["an old version went with the retired site"] * (old not in self.old_versions(here, "log-book"))
 
     def can_save(self, node):
         with suppress(OSError):
