@@ -225,11 +225,12 @@ impl Vacated {
             let is_sticky = |at: &At| view.stat(at.dir).is_ok_and(|dir| dir.attrs.mode & STICKY != 0);
             let changes_hands = filled.is_some_and(is_sticky) && owner != saved.item.attrs.uid;
             ensure!(
-                same || changes_hands || called.unmasked,
+                same != changes_hands || called.unmasked,
                 SameFile,
-                "{:?} makes {} a new file",
+                "{:?} makes {} {} file",
                 called.call,
-                saved.path
+                saved.path,
+                if same { "another user's" } else { "a new" }
             );
         }
         let logged_there = |(at, item): &(&At, &Item)| {
