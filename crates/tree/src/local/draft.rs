@@ -327,9 +327,11 @@ impl Tree<'_> {
             timer.is_some_and(|it| it.vacated.is_none() && it.due_ms <= self.header.clock_ms + LINGER_MS)
         };
         let is_anothers = || record.draft().and_then(|id| view.draft(id)).is_some_and(|it| it.uid != uid);
-        let becomes_backup =
-            is_to_backup && record.sketch.iter().flat_map(|sketch| &sketch.slots).any(is_saved);
-        if (becomes_backup || is_anothers())
+        let slots = || record.sketch.iter().flat_map(|sketch| &sketch.slots);
+        let becomes_backup = is_to_backup && slots().any(is_saved);
+        // Sealing would make it another file, under the hands of the caller who moves it on.
+        let moves_on = matches!(call, Call::Rename { .. }) && slots().any(Slot::is_renamed_to_backup);
+        if (becomes_backup || is_anothers() && !moves_on)
             && let Some(id) = record.draft().filter(only_lingers)
         {
             self.seal_after_waiting(id, journal);
