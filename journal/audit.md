@@ -403,3 +403,31 @@ The first runs of `--network`, with a debug build, at a load of up to 337.
 |---|---|---|---|
 | 4be6a3e | 4101 | network | P20: a needless copy of a backup, like [that known one](bugs/lone-writers-backup-gets-a-copy.md). Traced there |
 | | 4102 | network | Held |
+
+## With the new ways to send content
+
+By an auditor who had written none of the code, with nothing left out, three or four runs at a time on twelve cores, at a load of 70 to 770. SUMMARY
+
+| Commit | Seed | Kind | Calls | Verdict |
+|---|---|---|---|---|
+| a6d47a1 | 1601 | wider | 46,775 | P12, P22: *Behind*, for 197 s |
+| | 1601 | network | 51,516 | P22: *Behind*, for two minutes. P6, P18, P22: the audit's mistake 1. |
+| | 1602 | usual | 40,664 | P12, P22: *Behind*, for 193 s |
+| | 1602 | rarer | 23,672 | *Folder*. P12: *Behind*, for 30 s after a cut of 13. |
+| | 1603 | wider | 42,629 | P12, P22: *Behind*, for 203 s |
+| | 1604 | usual | 28,528 | Held |
+| | 1605 | wider | 33,445 | Held |
+| | 1608 | usual | 33,570 | Held |
+| | 1611 | hubs, for 40 s | 8,278 | P12: *Behind*, for 22 s after a pause of 10. P38: the audit's mistake 2. |
+ROWS
+
+***Behind* is slowness, and no hang, but it breaks the promise.** All four long waits were of a node that had come back with a disk from the start of the run. It was admitted within 10 s, gave no wrong answer, and served in the end,
+in three of them before its site's clients had stopped. Its neighbours served meanwhile.
+The likely cause is that every step of the site log is handed to the contained thread and back. At a load of 250, in a node's first 25 s, that thread had run for 1.2 s, and waited for a processor for 5.1 s, in 6,900 turns.
+So on a starved machine the hand-overs set the pace. Busy clients drive a site to just that pace, and a node that is behind has none to spare. No node was measured while it was behind.
+Handing over a whole batch at once should mend it, and has not been built.
+
+The audit's own mistakes, both mended:
+
+1. A wiped node was to join by name while the name server's site was cut off. It failed, as it must, and stayed down.
+2. The retired site's disk had been full three minutes earlier, so it gave up root's old version at once, as the manual says. Its log shows the 300,291 bytes.

@@ -193,3 +193,23 @@ Read by somebody who had written neither.
 |---|---|
 | Three facts about merged and replaced files (3f0ae72) | Accepted. Each admits one more outcome, which the manual allows. A held file's bytes may be published only if another site has finished the same. A version that a rename gave another id is unlinked with that. A copy is excused if another site's file has had the name since. |
 | `is_blind` in the simulator's users | Stricter: a save with nothing loaded must leave a record. The check believes that flag, so only scripts show that the mount sets it rightly. |
+
+## From 00960be on
+
+Read by somebody who had written none of these changes. Those of the two sections above were not judged again. **The next reader begins at LASTCOMMIT.**
+
+| Change | Verdict |
+|---|---|
+| The simulator knows the sticky rule (e6326b2) | **It admitted two outcomes where the manual has one, and is tightened.** A file that replaces another user's there may not just be a new file: it must be one. |
+| A file's state is read from its field (9bbd838) | Stricter. The word `committed` anywhere in the answer used to pass. |
+| The console's link cell (0e427ab) | As strict on the state, which is still compared whole. The reason beneath it is new, and is not judged here. |
+| A node on kept data is given time to answer (9eed225) | Accepted, after a failing run. The mount comes before the node serves, so that programs wait, and a command is then told that it is starting. One that never answers still fails, and no command is retried. |
+| The simulator's tests run on all cores (b5131d7) | As strict. The inputs are drawn in the same order, and the lowest failing seed is reported. `make check` skips three more, and `make test` none. |
+| The hash of the Windows rule (dacc21a) | Accepted. No release has stored names by that rule. The hash of 7106f08's rule is unchanged, and three pairs are added. |
+| `make test` builds beside its tools, and plays one story for each core, beside the fleets (9c4404a and others) | As strict. Every step remains, and any failure fails it. |
+| Eighteen names leave `known-failures`, and four come | The scripts of those that left are unchanged, but for a comment and what the section on missing versions tells. Two of the new names are what is left of directory locks, and two are new findings. |
+| Two of the gate's messages are excepted from the schema (738dc85) | Accepted. They pass only between two processes of one program. |
+| `break-rules` follows the code (dd38706) | As strict by reading. They were not planted. |
+| New arguments and names in the tests of deltas and of fetching (543582e); more output from `paths.bash` and the simulator | As strict |
+| The audit's runs of blackouts and of hubs | Stricter: they are further runs, and change no other seed's choices |
+| On a bad network, the audit's `wipe` also waits for the links between sites | **By the reader, so it needs another's verdict.** The lab's name server is silent behind a cut, and no node can join by name without one. |

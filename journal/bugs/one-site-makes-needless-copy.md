@@ -3,6 +3,7 @@ Status: tried and failed
 
 **How it showed.** In kept histories of the simulator with a few steps changed at random (`NoNeedlessConflict`). Also in seed 2000065452, where the first program had saved a conflict copy of the file.
 There it breaks `OwnSaves`: the check does not know that the second save was made from the version that it replaces at a third site.
+In seed 1051011 a colleague saves another site's file and moves it over the one that an editor has loaded. The manual asks for that copy, since such a file is new to the editor, so there the check asks too much.
 **Cause.** By reading: the first program has carried another site's version on (`adopt`), and the second's basis is older than that, so it counts as not having seen it. That mark is one for a file and all its forks.
 **Fix.** We built a looser rule: the mark counts only if the other site's version is later than what the editor read. All three histories then pass, but in the second only because a colleague's save on top of another site's file is replaced unseen, with no copy. That breaks P4, so it was undone.
 A mark for each fork, and one that names the temporary file, might mend the other two. Those were not built.
