@@ -419,6 +419,12 @@ By an auditor who had written none of the code, with nothing left out, three or 
 | | 1605 | wider | 33,445 | Held |
 | | 1608 | usual | 33,570 | Held |
 | | 1611 | hubs, for 40 s | 8,278 | P12: *Behind*, for 22 s after a pause of 10. P38: the audit's mistake 2. |
+| | 1604 | services | 31,686 | Held |
+| | 1605 | blackouts | 49,963 | Held |
+| | 1606 | usual | 33,957 | Held |
+| | 1607 | wider | 38,265 | P12: *Behind*, for 32 s after a fault of 14 |
+| | 1608 | upkeep | 34,702 | P12: *Behind*, for 28 s after a fault of 16 |
+| | 1606 | backups | 52,412 | Held |
 ROWS
 
 ***Behind* is slowness, and no hang, but it breaks the promise.** All four long waits were of a node that had come back with a disk from the start of the run. It was admitted within 10 s, gave no wrong answer, and served in the end,

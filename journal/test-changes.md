@@ -196,7 +196,7 @@ Read by somebody who had written neither.
 
 ## From 00960be on
 
-Read by somebody who had written none of these changes. Those of the two sections above were not judged again. **The next reader begins at LASTCOMMIT.**
+Read by somebody who had written none of these changes. Those of the two sections above were not judged again. **The next reader begins at 9e3de84.**
 
 | Change | Verdict |
 |---|---|
@@ -211,5 +211,8 @@ Read by somebody who had written none of these changes. Those of the two section
 | Two of the gate's messages are excepted from the schema (738dc85) | Accepted. They pass only between two processes of one program. |
 | `break-rules` follows the code (dd38706) | As strict by reading. They were not planted. |
 | New arguments and names in the tests of deltas and of fetching (543582e); more output from `paths.bash` and the simulator | As strict |
+| The fetching tests' world has hubs in place of the ledger (9e3de84), and `handle_news` in place of `handle_ashore` | As strict. No assertion has changed. A version now has one id at all sites, as in a fleet. Roles go by round trips there, so measured rates rest on other tests. |
+| Three messages between gateways are excepted from the schema (9e3de84) | Accepted, with the upgrade step that the changelog gives |
+| The made table of soundings has a column of words (ee3cd19); one more way to save a patched file | As strict, and stricter |
 | The audit's runs of blackouts and of hubs | Stricter: they are further runs, and change no other seed's choices |
 | On a bad network, the audit's `wipe` also waits for the links between sites | **By the reader, so it needs another's verdict.** The lab's name server is silent behind a cut, and no node can join by name without one. |
