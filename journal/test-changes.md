@@ -196,7 +196,7 @@ Read by somebody who had written neither.
 
 ## From 00960be on
 
-Read by somebody who had written none of these changes. Those of the two sections above were not judged again. **The next reader begins at 9e3de84.**
+Read by somebody who had written none of these changes. Those of the two sections above were not judged again. **The next reader begins at a5eb737.**
 
 | Change | Verdict |
 |---|---|
@@ -214,5 +214,8 @@ Read by somebody who had written none of these changes. Those of the two section
 | The fetching tests' world has hubs in place of the ledger (9e3de84), and `handle_news` in place of `handle_ashore` | As strict. No assertion has changed. A version now has one id at all sites, as in a fleet. Roles go by round trips there, so measured rates rest on other tests. |
 | Three messages between gateways are excepted from the schema (9e3de84) | Accepted, with the upgrade step that the changelog gives |
 | The made table of soundings has a column of words (ee3cd19); one more way to save a patched file | As strict, and stricter |
+| The simulator demands that a resting link has nothing urgent to send (22c52ef) | Stricter |
+| A test of fresh saves waits for the cut link to end (ffc9bc3, 283bc1c) | Accepted. A save is fresh only after a link-up, and no assertion has changed. A cut that the link outlasts is not tried there. |
+| Folders in the fetching tests' world, and a new argument in the deltas' tests | As strict |
 | The audit's runs of blackouts and of hubs | Stricter: they are further runs, and change no other seed's choices |
 | On a bad network, the audit's `wipe` also waits for the links between sites | **By the reader, so it needs another's verdict.** The lab's name server is silent behind a cut, and no node can join by name without one. |
