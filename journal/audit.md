@@ -406,7 +406,7 @@ The first runs of `--network`, with a debug build, at a load of up to 337.
 
 ## With the new ways to send content
 
-By an auditor who had written none of the code, with nothing left out, three or four runs at a time on twelve cores, at a load of 70 to 770. SUMMARY
+By an auditor who had written none of the code, with nothing left out, three or four runs at a time on twelve cores, at a load of 70 to 770. **At a6d47a1, 6 of 14 runs held.** None lost a save. The only wrong answers were those of *Folder*.
 
 | Commit | Seed | Kind | Calls | Verdict |
 |---|---|---|---|---|
@@ -425,7 +425,6 @@ By an auditor who had written none of the code, with nothing left out, three or 
 | | 1607 | wider | 38,265 | P12: *Behind*, for 32 s after a fault of 14 |
 | | 1608 | upkeep | 34,702 | P12: *Behind*, for 28 s after a fault of 16 |
 | | 1606 | backups | 52,412 | Held |
-ROWS
 
 ***Behind* is slowness, and no hang, but it breaks the promise.** All four long waits were of a node that had come back with a disk from the start of the run. It was admitted within 10 s, gave no wrong answer, and served in the end,
 in three of them before its site's clients had stopped. Its neighbours served meanwhile.
