@@ -56,7 +56,18 @@ At `--size 0.3`†, in floors, with the processor seconds of sender and receiver
 | Before | 1.79 | 2.26 | 5.4 | 1.15 | 2.79 (8.8 + 7.6) | 21.8 (8.6 + 7.3) |
 | Makers, gears, haste, rebuilding and windows (a6d47a11) | 1.41 | 1.51 | 3.5 | 1.17 | 1.30 (5.3 + 6.6) | 8.8 (4.4 + 5.9) |
 
-Those five went in together, and were not measured apart.
+Those five went in together, and were not measured apart. Reading each old chunk once then took edits from 8.3 + 10.8 to 5.1 + 6.5 processor seconds
+a gigabyte, though the second figure is from a quiet machine, and so flatters it. Securing while landing, and gathering landings, were not measured alone.
+
+With all steps, at full size on a quiet machine: one node a site, disks in memory, and eight cores a node in port. Dialling, which took 0.2 to 0.7 s, is included.
+
+| | 20 Mbit/s | 100 | 1,000 |
+|---|---|---|---|
+| Text | 1.15 | 1.28 | 2.23, at level 3 (see below) |
+| Edits | 1.07 | 1.17 | 2.18: 3.0 s for a floor of 1.4 |
+| Small files | 1.39 | | 16,400 a second |
+
+With people saving, text at 100 took 1.27, and saves were at 21 and 22 ms at p99, against 12 and 9 when quiet. That misses the limit of 1.5 times, also at the receiver.
 
 At 2 Mbit/s (`catch-up --size quick`, one seed†) the time went from 32.5 to 31.8 s. Bytes to the vessel rose by 0.8%, and from it by 2.4%.
 
@@ -67,11 +78,14 @@ At 2 Mbit/s (`catch-up --size quick`, one seed†) the time went from 32.5 to 31
   Now hands are counted for each link, and all compression that is a matter of choice runs at a low priority.
 - **The cache did not keep old chunks.** A hint reaches into both neighbours of a chunk. We expected the cache to serve those, but the profile showed each unpacked and
   hashed about twice, at both ends. Now the sender first reads only the chunk in the hint's middle, and the receiver only what the delta copies. Neither hashes it.
+- **A gear at level 3**, for a gigabit. It sent 1.44 times the floor and never ran dry, yet took 2.23 floors: something beyond the makers held it back, probably the one task
+  that unpacks at the receiver. The gear is gone. Blobs as stored should take about 1.85, which has not been timed on a quiet machine.
 - **Level 1** was the first choice for the easiest gear. On this text level 2 is as quick, and 12% smaller.
 - **The benchmark's cut was too short** at first. The link survived it with the rate of an unshaped one, and lost 30% of what it then sent.
 
 ## Left undone
 
 - A sender cannot tell a slow receiver from a slow link, and answers both by compressing harder.
+- Makers use the strongest level that keeps up even where it gains nothing: 84 processor seconds for the edits at 100 Mbit/s.
 - Makers take asks in turn, so a large file's chunks reach the receiver's pack shuffled by a few megabytes.
 - Each peer's parcels are made anew, and not once for all.

@@ -13,13 +13,13 @@ use std::time::Duration;
 use super::parcel::{Effort, LARGE_PARCEL_BYTES, PARCEL_BYTES};
 
 /// Hardest first, each with the megabytes of text that one maker packs in a second. Only first gear has one maker.
-const GEARS: [(Effort, f64); 7] = [
+/// Beyond level 6 the receiver would be the limit, which a sender cannot tell from a full link.
+const GEARS: [(Effort, f64); 6] = [
     (Effort::Strong, 2.0),
     (Effort::Strong, 2.0),
     (Effort::Level(12), 12.0),
     (Effort::Level(9), 20.0),
     (Effort::Level(6), 35.0),
-    (Effort::Level(3), 80.0),
     (Effort::Least, f64::INFINITY),
 ];
 const EASIEST: usize = GEARS.len() - 1;

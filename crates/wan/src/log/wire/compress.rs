@@ -22,8 +22,8 @@ impl Strength {
         Self { level, window_log, table_log, seeks_long_repeats: false }
     }
 
-    /// For content, when [`STRONG`] is too slow. From level 12 down to 3 it is 7 to 50 times as fast, for
-    /// a tenth to a quarter more bytes.
+    /// For content, when [`STRONG`] is too slow. From level 12 down to 2 it is 8 to 80 times as fast, for
+    /// a tenth to a third more bytes.
     pub(crate) const fn quick(level: i32) -> Self {
         Self::new(
             level,
