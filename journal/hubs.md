@@ -41,3 +41,26 @@ Single runs of `hawser-bench --seed 1 fleet --files 4000 --operations 12000`, li
 | 20 | Before | 200 | 2.17 | 6.52 | |
 | 20 | Hubs, first version | 130 | 1.95 | 2.91 | 4.9 |
 | 20 | A steady hub | 700 | 4.42 | 8.22 | |
+
+As landed, with `--seed 2 fleet --files 1500 --operations 6000 --mbit 1`, at loads of 100 to 500. The floor is 38 s. These builds also have the pipeline and the new
+rule for fresh saves, so the gain is not that of hubs alone. The benchmark restarts every node first, so the vessel opens all 19 links before it closes 17.
+
+| Sites | Program | Floors | Upload over net change | A vessel's peak, MB |
+|---|---|---|---|---|
+| 2 | Before | 1.36 | 1.63 | 233 |
+| 2 | Hubs | 1.30 | 1.55 | 222 |
+| 6, one office at 0.5 Mbit/s | Hubs | 1.35 | 1.84 | 272 |
+| 20 | 7106f08 | 2.47 | 8.01 | 865 |
+| 20 | Hubs | 1.79 | 2.34 | 365 |
+| 20, six returning with 600 operations each, floor 36 s | Hubs | 1.85 | 3.0 to 4.5 | 295 |
+
+Cutting off the hub, which was the primary, for 30 s cost 5.4 s of the downlink (six sites, 0.6 Mbit/s). An idle vessel cost 4.5 MB a day among 10 sites and 6.0 among 20,
+each over about a minute. One run at load 490 gave 45.8, which we did not trace; late answers make links be dialled again.
+
+## What is left
+
+- The targets of 1.25 and 1.3 floors, and that for the upload, are not met at these floors. No run had a floor of 150 s, or 100 sites.
+- Among 20 sites the vessel sent 0.45 MB on links that it then closed. A new gateway could knock instead, as one that knows its peers to be far does.
+- Where the hub is not the primary, log and content come over two connections that are paced apart. The log could follow the hub.
+- A vessel sends 1.1 to 1.7 MB beyond its change while it receives 6 MB. Asks and acknowledgements are the likely part, and were not counted apart.
+- The log's fall-back is still pairwise, so hub and standby may both pull a vessel's entries while it finds the primary late.
