@@ -55,9 +55,9 @@ At `--size 0.3`†, in floors, with the processor seconds of sender and receiver
 |---|---|---|---|---|---|---|
 | Before | 1.79 | 2.26 | 5.4 | 1.15 | 2.79 (8.8 + 7.6) | 21.8 (8.6 + 7.3) |
 | Makers, gears, haste, rebuilding and windows (a6d47a11) | 1.41 | 1.51 | 3.5 | 1.17 | 1.30 (5.3 + 6.6) | 8.8 (4.4 + 5.9) |
+| Each old chunk read once, at a load of 400 | | | | | (4.2 + 5.5) | (3.5 + 4.6) |
 
-Those five went in together, and were not measured apart. Reading each old chunk once then took edits from 8.3 + 10.8 to 5.1 + 6.5 processor seconds
-a gigabyte, though the second figure is from a quiet machine, and so flatters it. Securing while landing, and gathering landings, were not measured alone.
+The five went in together, and were not measured apart. Nor were securing while landing, and gathering landings.
 
 With all steps, at full size on a quiet machine: one node a site, disks in memory, and eight cores a node in port. Dialling, which took 0.2 to 0.7 s, is included.
 
