@@ -42,6 +42,14 @@ One run each, side by side on four cores of a loaded machine: `hawser-bench --se
 | The guess | 32.6 | 7,018,218 | 1,894,277 |
 | The horizon, the lines and half of the link | 32.4 | 6,991,650 | 1,994,096 |
 
+Likewise `hawser-bench freshness --situations return return-behind-log --saves 40 --return-megabytes 25 --entries 25000`, between a vessel and an office
+that is not the primary. These are seconds at the median and for the slowest of 40 saves. The new figures include hubs.
+
+| Behind | 7106f08, to the vessel | From it | Now, to the vessel | From it |
+|---|---|---|---|---|
+| 25 MB each way | 2.3, over 120 | 2.2, 6.2 | 2.0, 5.3 | 1.9, 5.7 |
+| And 25,000 entries from the shore | 2.3, 113 | 1.9, 7.3 | 2.1, 9.2 | 1.9, 4.9 |
+
 The parts were not measured apart. The first runs of `hawser-bench freshness --situations return` gave both directions the same bytes, so that half of the
 saves needed no fetching. Those figures are thrown away.
 
