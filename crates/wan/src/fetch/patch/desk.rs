@@ -23,6 +23,9 @@ const BYTES_PER_THREAD_SECOND: f64 = 1.5e6;
 const GAIN_WITH_BASE: f64 = 0.7;
 const GAIN_ALONE: f64 = 0.4;
 
+/// How long a busy link lets a pressing file be compressed, as a share of what its plain blobs would take.
+const PRESSING_DELAY: f64 = 0.4;
+
 /// How many chunks of new files are remembered, in all and of each.
 const MAX_CHUNKS: usize = 1 << 16;
 const MAX_CHUNKS_OF_A_FILE: usize = 1 << 14;
@@ -173,8 +176,11 @@ impl Desk {
                 {
                     return Some(None);
                 }
-                let (haste, slack) =
-                    if pending.class.is_pressing() { (Haste::Person, 0.0) } else { (Haste::Link, slack) };
+                let (haste, slack) = if pending.class.is_pressing() {
+                    (Haste::Person, slack.min(PRESSING_DELAY * size as f64 / link.rate))
+                } else {
+                    (Haste::Link, slack)
+                };
                 let terms = Terms {
                     rate: link.rate,
                     slack,

@@ -17,8 +17,8 @@ use super::{SHORE, VESSEL, crossing_seconds};
 use crate::Run;
 use crate::files::{self, Files, MB};
 use crate::floor::{self, Change};
-use crate::measure::{each_at_once, peak_memory_mb, processor_seconds};
-use crate::testbed::{System, Testbed};
+use crate::measure::{each_at_once, peak_memory_mb, poll, processor_seconds};
+use crate::testbed::{PATIENCE, System, Testbed};
 use crate::workload::Program;
 
 /// Names all formats in one backlog.
@@ -98,6 +98,10 @@ fn send(run: &Run, arguments: &Arguments, saves: &[Save], floor_bytes: u64) -> R
     bed.leave_port()?;
 
     bed.lab.cut(VESSEL)?;
+    if bed.system == System::Hawser {
+        // Saves count as a backlog only if the link has ended.
+        poll(PATIENCE, || Ok(bed.lab.status(from)?.peers.iter().all(|peer| !peer.connected)))?;
+    }
     for (save, program) in saves.iter().zip([Program::Word, Program::Atomic, Program::Script].iter().cycle())
     {
         let (path, program) =
