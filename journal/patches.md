@@ -47,9 +47,31 @@ Ten real edits of each format. The size is against the floor, and the speed is o
 
 `hawser-bench --seed 1 drawings --megabytes 20 REPOSITORY...`, at 2 Mbit/s, 600 ms and 1% loss, on twelve public repositories. Wire bytes are both ways, with headers, against the floor.
 
-| | Saves | Floor, MB | 7106f08 | rsync | Syncthing |
+| | Saves | Floor, MB | 7106f08 | rsync | Syncthing | Patches, prepared | Kept aside: saves | Prepared |
+|---|---|---|---|---|---|---|---|---|
+| SolidWorks | 60 | 15.8 | 1.10 | 1.14 | 1.29 | **0.48** | 23 | **0.46** |
+| Revit | 12 | 5.4 | 1.73 | 1.93 | 2.64 | **0.59** | 3 | **0.39** |
+| Office | 21 | 6.3 | 1.11 | 1.19 | 1.41 | **0.43** | 15 | **0.43** |
+| DWG | 6 | 1.0 | 1.28 | 1.53 | 2.02 | **0.58** | 8 | **0.76** |
+
+*Prepared* is `--idle-seconds` 90, or 60 for six other repositories that nothing was tuned on. Each figure is one run.
+
+All four together are 99 saves of 51 MB, with a floor of 28.9 MB. These are on demand:
+
+| | Floor, s | Wire, floors | Time, floors | Sender's processor, s | Its memory, MB |
 |---|---|---|---|---|---|
-| SolidWorks | 60 | 15.8 | 1.10 | 1.14 | 1.29 |
-| Revit | 12 | 5.4 | 1.73 | 1.93 | 2.64 |
-| Office | 21 | 6.3 | 1.11 | 1.19 | 1.41 |
-| DWG | 6 | 1.0 | 1.28 | 1.53 | 2.02 |
+| 2 Mbit/s, `--from-shore` | 116 | **0.48** | **0.58** | 91 | 1,006 |
+| 2 Mbit/s, with many saves counted as fresh, and so compressed quickly | 116 | 0.56 | 0.67 | 54 | 746 |
+| 20 Mbit/s and 150 ms, `--from-shore` | 12 | 0.72 | 1.30 | 23 | 577 |
+
+So on the slow link, preparing gains no bytes (0.49 over the four formats): the link is busy for long enough. At 20 Mbit/s four shared cores did not keep up.
+
+## Left open
+
+- Half a floor is met in bytes, and not in time. About 7 s go on the link's return and the round trips at either end, and headers and losses are in the rest.
+- Nothing was timed on a quiet machine, on eight cores, or on a fast link against 7106f08.
+- One patch is made by one thread, and is offered only when it is whole. A zip of 1.08 GB, with an edit throughout a member of 500 MB, kept the sender under 550 MB of memory,
+  but had no patch after ten minutes and five of processor time. Its plain blobs would take about 18 minutes. Offering it segment by segment would keep the link busy.
+- A new link's rate is a guess. So a large file that is alone may be patched on a fast link with a round trip of over 15 ms, where plain blobs would have been quicker.
+- The test of resuming failed in two runs of five, with the file sent plain after a restart. It has held since two changes: a wish that names a level is not
+  refused for the link's rate, and every new job gets its wish before its source. We did not find out which it was.
