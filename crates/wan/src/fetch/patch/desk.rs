@@ -19,6 +19,9 @@ use crate::fetch::queue::{Pending, Search};
 /// A link that carries this much for each thread that could be at work gains nothing by waiting.
 const BYTES_PER_THREAD_SECOND: f64 = 1.5e6;
 
+/// A file that has the processors to itself is made and rebuilt at about this speed.
+const LONE_BYTES_PER_SECOND: f64 = 2.5e6;
+
 /// The share of a file that a patch is hoped to save, with a base and without.
 const GAIN_WITH_BASE: f64 = 0.7;
 const GAIN_ALONE: f64 = 0.4;
@@ -91,7 +94,10 @@ impl Desk {
                 Some((pair, any_base)) => {
                     self.waiting.push(Waiting { pending, pair, any_base, promised_bytes: 0 })
                 }
-                None => ready.push(answered(pending, None)),
+                None => {
+                    tracing::debug!(file = ?pending.ask.file(), rate = link.rate, "a patch would be of no use");
+                    ready.push(answered(pending, None));
+                }
             }
         }
         let threads = self.waiting.len().min(self.workshop.threads());
@@ -171,9 +177,12 @@ impl Desk {
             Stock::Absent => {
                 let slack = self.owed_bytes.max(0.0) / link.rate + self.crowded_seconds;
                 let (size, gain) = (pair.content.size, pair.base.map_or(GAIN_ALONE, |_| GAIN_WITH_BASE));
-                if size as f64 / (BYTES_PER_THREAD_SECOND * threads as f64)
-                    > slack + gain * size as f64 / link.rate
-                {
+                let level = pending.ask.wish.as_ref().and_then(|wish| wish.level);
+                let seconds =
+                    size as f64 / (BYTES_PER_THREAD_SECOND * threads as f64).max(LONE_BYTES_PER_SECOND);
+                // An asker that names a level has part of the patch already, and a new link's rate is only a guess.
+                if level.is_none() && seconds > slack + gain * size as f64 / link.rate {
+                    tracing::debug!(?pair, rate = link.rate, "plain blobs will be quicker than a patch");
                     return Some(None);
                 }
                 let (haste, slack) = if pending.class.is_pressing() {
@@ -181,12 +190,7 @@ impl Desk {
                 } else {
                     (Haste::Link, slack)
                 };
-                let terms = Terms {
-                    rate: link.rate,
-                    slack,
-                    is_hinted: pending.ask.hint.is_some(),
-                    level: pending.ask.wish.as_ref().and_then(|wish| wish.level),
-                };
+                let terms = Terms { rate: link.rate, slack, is_hinted: pending.ask.hint.is_some(), level };
                 if self.workshop.begin(*pair, terms, haste) {
                     waiting.promised_bytes = MAX_PROMISED_BYTES.min(size / FILE_BYTES_PER_PATCH_BYTE);
                     self.owed_bytes += waiting.promised_bytes as f64;

@@ -16,7 +16,7 @@ use super::Offer;
 use super::craft::{self, Pair, Terms};
 use super::stream::contained;
 
-/// Each takes some 100 MB while it compresses hard.
+/// Each takes some 200 MB while it compresses hard.
 const MAX_THREADS: usize = 8;
 
 /// A file of this size takes up to 700 MB, and a long time.

@@ -182,9 +182,10 @@ impl Puller {
         self.pass_over_the_silent(now);
         self.admit(now, wants);
         self.take_on_for_others(now, wants);
-        self.tend_detours(now, wants);
+        self.review_detours();
         self.sourceless.append(&mut self.seeking.jobs);
         while !self.sourceless.is_empty() {
+            self.make_wishes(now, wants);
             std::mem::take(&mut self.sourceless)
                 .into_iter()
                 .for_each(|key| self.find_source(now, key, wants));

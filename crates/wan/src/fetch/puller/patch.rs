@@ -93,13 +93,14 @@ impl Job {
             self.detour.broken_off = Some(std::mem::replace(&mut self.assembly, taken.plain));
         }
         self.assembly.retry();
+        tracing::debug!(file = ?self.file, failures = self.detour.failures, "done with a patch");
         self.detour.wish.take_if(|_| self.detour.failures >= MAX_FAILURES);
     }
 }
 
 impl Puller {
-    /// Gives new jobs their wishes, and goes on with those whose bases may have come.
-    pub(super) fn tend_detours(&mut self, now: Duration, wants: &dyn Wants) {
+    /// Gives new jobs their wishes.
+    pub(super) fn make_wishes(&mut self, now: Duration, wants: &dyn Wants) {
         for key in self.sourceless.clone() {
             let Some(job) = self.jobs.get_mut(&key) else { continue };
             let is_new = !std::mem::replace(&mut job.detour.is_considered, true);
@@ -110,6 +111,10 @@ impl Puller {
             let pins = Vec::from_iter(wish.and_then(|wish| wish.base).map(|base| self.store.pin(base)));
             self.jobs.entry(key).and_modify(|job| (job.detour.wish, job.detour.pins) = (wish, pins));
         }
+    }
+
+    /// Goes on with the jobs whose bases may have come.
+    pub(super) fn review_detours(&mut self) {
         std::mem::take(&mut self.patching.to_review).into_iter().for_each(|key| self.go_on(key));
     }
 
@@ -177,6 +182,7 @@ impl Puller {
             offer.plain_bytes as f64 * (lacked as f64 + 0.1) / (offer.samples.len() as f64 + 0.1);
         let pays = (offer.patch.size as f64) < plain_bytes
             && job.detour.wish.is_some_and(|it| offer.patch.size < it.size);
+        tracing::debug!(?offer.patch, has_base, pays, lacked, "a patch is offered");
         let assembly = Assembly::new(&self.store, offer.patch, Purpose::Incoming);
         let Some(job) = self.jobs.get_mut(&key) else { return };
         match assembly {
