@@ -426,12 +426,18 @@ By an auditor who had written none of the code, with nothing left out, three or 
 | | 1608 | upkeep | 34,702 | P12: *Behind*, for 28 s after a fault of 16 |
 | | 1606 | backups | 52,412 | Held |
 | f77c449, with hubs, patches and [one more fix](bugs/another-users-move-makes-backup-another-file.md) | 1621 | wider | 25,971 | Held |
+| | 1619 | hubs | 24,356 | Held |
+| | 1627 | hubs, for 60 s, with three finales | 12,826 | Held |
+| | 1622 | editors | 28,195 | No verdict: a paused node got SIGHUP from outside. Judged all the same, one version has its backup's name after another site's broken slow save, as in 1133 (P4). |
+| de91558, with cheaper rounds and that fix | 1631 | wider, for 90 s | 29,590 | Held |
+| | 1632 | usual, for 90 s | 28,087 | Held |
+| | 1633 | blackouts, for 90 s | 33,867 | Held |
 
 ***Behind* is slowness, and no hang, but it breaks the promise.** All four long waits were of a node that had come back with a disk from the start of the run. It was admitted within 10 s, gave no wrong answer, and served in the end,
 in two of them before its site's clients had stopped. Its neighbours served meanwhile.
 The likely cause is that every step of the site log is handed to the contained thread and back. At a load of 250, in a node's first 25 s, that thread had run for 1.2 s, and waited for a processor for 5.1 s, in 6,900 turns.
 So on a starved machine the hand-overs set the pace. Busy clients drive a site to just that pace, and a node that is behind has none to spare. No node was measured while it was behind.
-Since then [a batch is handed over at once, and a site slows down for a node that is behind](rounds.md#a-node-that-is-behind).
+Since then [a batch is handed over at once, and a site slows down for a node that is behind](rounds.md#a-node-that-is-behind). The three runs after that held, but at a load of only 60 to 135.
 
 The audit's own mistakes, both mended:
 

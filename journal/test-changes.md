@@ -196,7 +196,7 @@ Read by somebody who had written neither.
 
 ## From 00960be on
 
-Read by somebody who had written none of these changes. Those of the two sections above were not judged again. **The next reader begins at a5eb737.**
+Read by somebody who had written none of these changes. Those of the two sections above were not judged again. **The next reader begins at 8143a38.**
 
 | Change | Verdict |
 |---|---|
@@ -218,5 +218,6 @@ Read by somebody who had written none of these changes. Those of the two section
 | A test of fresh saves waits for the cut link to end (ffc9bc3, 283bc1c) | Accepted. A save is fresh only after a link-up, and no assertion has changed. A cut that the link outlasts is not tried there. |
 | Folders in the fetching tests' world, and a new argument in the deltas' tests | As strict |
 | The site log's test machines take a batch at once (ac9eee9); `busy.bash` counts its saves | As strict |
+| The tests of patches name their levels, and one gives more slack (ce4a743) | As strict by their assertions, which alone were read |
 | The audit's runs of blackouts and of hubs | Stricter: they are further runs, and change no other seed's choices |
 | On a bad network, the audit's `wipe` also waits for the links between sites | **By the reader, so it needs another's verdict.** The lab's name server is silent behind a cut, and no node can join by name without one. |
