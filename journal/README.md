@@ -79,6 +79,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Large files at the speed of the disk](large-files.md)
 - [Thirty million files](thirty-million.md)
 - [A full disk](full-disk.md)
+- [History is not free space](history-guarantee.md)
 - [What deletes bytes, and what says that they are lacking](deleting.md)
 - [Old bytes, and scrubbing](old-bytes-and-scrub.md)
 
@@ -98,6 +99,8 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 ## Commands and the console
 
 - [History and status, without a cost to each file](history-and-status.md)
+- [Reports say what they do not know](answers-about-state.md)
+- [Import and restore carry a thing over exactly, or say so](import-and-restore.md)
 - [Importing from a directory that others can change](import-walk.md)
 - [The console](console.md)
 - [The console's key, and who else can hold its port](console-key.md)
