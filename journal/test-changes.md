@@ -196,7 +196,7 @@ Read by somebody who had written neither.
 
 ## From 00960be on
 
-Read by somebody who had written none of these changes. Those of the two sections above were not judged again. **The next reader begins at 8143a38.**
+Read by somebody who had written none of these changes. Those of the two sections above were not judged again.
 
 | Change | Verdict |
 |---|---|
@@ -220,4 +220,24 @@ Read by somebody who had written none of these changes. Those of the two section
 | The site log's test machines take a batch at once (ac9eee9); `busy.bash` counts its saves | As strict |
 | The tests of patches name their levels, and one gives more slack (ce4a743) | As strict by their assertions, which alone were read |
 | The audit's runs of blackouts and of hubs | Stricter: they are further runs, and change no other seed's choices |
-| On a bad network, the audit's `wipe` also waits for the links between sites | **By the reader, so it needs another's verdict.** The lab's name server is silent behind a cut, and no node can join by name without one. |
+| On a bad network, the audit's `wipe` also waits for the links between sites | By the reader, so it is judged in the next section |
+
+## From 8143a38 on, and what the readers before had left
+
+Read by somebody who had written none of these changes. Nothing was compiled or planted for it. **The next reader begins at c7fdc3b.**
+
+| Change | Verdict |
+|---|---|
+| 0dd4c55, 7b4f596, f8131a4, d867270, c7fdc3b | No test has changed. The benchmark of drawings now waits for a cut link to end, so it does not measure a cut that the link outlasts. **The two changes to patches bring no test of their own.** f8131a4 mends a fleet test that had failed in 2 runs of 5, and left it as it was. |
+| On a bad network, the audit's `wipe` waits for the links between sites (9550b32) | Accepted, with a loss. The lab's manual has the name server silent behind a cut, and an empty node remembers no address. The judge is unchanged, the wait is not excused as a fault, and no other lane takes both locks. It also keeps away cuts that would have spared the name server, so only the other kinds of run wipe a node beside a cut. |
+| The audit's `retire-absent` uses one user's version that another replaces (1d8f34e) | Accepted. P32 lets a full disk give up root's own, and the newer file is still compared. The old hash is now read back through the mount, and that save's status is ignored: if it failed, only an empty version would be demanded. |
+| The audit's judge knows the finales of hubs (a764e41) | As strict for the older kinds. In a run with `missing-version`, as with any restore, no alarm after the first finale is judged. |
+| The sticky check (96cf4a7) | Stricter |
+| A test of parcels sets the effort, where it gave timings (543582e, fdc4d89) | As strict. Each form and blob is still compared, in 28 steps for 5, with two makers and rests. Stepping down and up again is demanded of the gearbox. No unit test joins the two. |
+| `paused-node-stays-behind-on-busy-site.sh` is new, and its wait is rewritten (cd23efe) | Accepted, and the bounds are the same. It counts the others' saves, which the remedy slows down, so it allows up to 300 s. **It does not show that P12 holds;** the audit judges that. |
+| The longest rest for a node that is behind is 750 ms, from 150 (1b54be8) | Accepted. The test states the constant exactly, and [the journal](rounds.md#a-node-that-is-behind) has both figures. |
+| The test of fresh saves no longer lets the fleet converge (5e48dd8) | **Less strict,** in a test that was seven minutes old. It does not show that the backlog which was passed arrives whole. The audit's runs end with that comparison. |
+| The test of a long backlog has 0.5 Mbit/s for 0.1, and larger files (283bc1c) | As strict on the order. **But the workload was changed to avoid a fault of the product:** a full link of 0.1 Mbit/s counted as stalled. |
+| Six flipped bits for nine, in a file that several threads read (eac58aa) | Slightly less strict. Each must still be found, and the list must equal that of `verify`. |
+| `retiring-is-refused-with-nothing-to-lose.sh` ignores the status of `restore` (b33914c) | Less strict on the status. The bytes are still compared. |
+| The tests of slices by time go with their code (8c90c3c); new arguments and messages (afdbb9d, 62f7533, ab26ee0); appends by programs in sight (d87886b) | As strict, and the last is stricter |
