@@ -95,6 +95,10 @@ Those waits have not been seen on a machine that ran nothing else. The test of r
 **Since 56a9070.** At a load of 115 to 185 the short seeds failed 5 of 5 runs, all by `NoWaiting` alone, and mostly in SQLite. The fuzz test passed in those five, and the poison test 29 of 29.
 The series was ended early, since it measured the machine and not CI. At a load of over 300 the simulator's seed 842 passed its limit of 120 s once; it takes 20 s, as it did before.
 
+**At d8672704** the short seeds passed on an idle machine, and one of 1,860 tests failed: `recover-refuses-stuck-site`, whose lab vanished in mid-story, with its nodes' directories. 17 more runs held.
+Three times before, beside other stories, a node had died for no cause, once by SIGKILL from nobody known. There are 32,768 process ids, threads included, and stories side by side use them up fast, while several
+scripts kill programs that may have ended long before. We take that for the cause, but have not caught it in the act. `kill` in `lib.sh` now signals only the script's own processes.
+
 **Test.** The three tests keep their limits, timing, workloads and seeds. When one fails, its last lines name the broken promises and their calls, and `scripts/run-tests` repeats them at its end.
 
 **Cost.** See the links.
