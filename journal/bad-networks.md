@@ -59,8 +59,17 @@ delivered (`link/pace/loss.rs`). The share of the link that is used, in the pace
   long brings that to 22%. With a buffer of 0.3 round trips it is 41% against 23%. The link stays full, and four senders are as before.
 - On a link with next to no buffer and heavy random loss, a quarter overflows, since only loss beyond chance can show the rate.
 
+## A link that is only full
+
+At 0.1 Mbit/s a new link's first window is many times what the path holds, and QUIC sends what is lost again at once. So over a fifth is lost for many periods, though the link is
+as busy as it can be. It was reopened after 12 s, began the same way, and could end on TCP. That showed in both runs at a round trip of 20 ms, in two of three at 100 ms, and not at 600.
+
+"Bytes arrive" cannot be the whole rule: a ration of five packets a second passes half as much as this link. But a full link has a queue, and a ration has none. So loss is now excused while
+the round trip is at least twice its shortest and 250 ms longer, and 2,000 bytes a second get through (`full-slow-link-is-no-stall`). At 100 ms, none of four runs stalls.
+
 ## What is left
 
+- At 0.1 Mbit/s and a round trip of 20 ms, a link was still reopened once, though it stayed on UDP. Probably its first window, which is larger on a short path, counts as swamping it.
 - `narrowing-path-stops-link` failed once, at a load of 330: the office refused connections from just after the MTU fell to 1,280, so its node had probably ended. No log was kept,
   and 128 more runs of that part held. The cause is not known. These scripts now print both logs' ends when a file does not cross.
 - A link that has little to carry, and loses over a fifth at random, can still pass for stalled.

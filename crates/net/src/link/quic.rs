@@ -189,7 +189,13 @@ impl Path {
         self.stall.lock().judge(
             now,
             path.rtt,
-            Totals { sent, lost, received_bytes: udp_rx.bytes, unacknowledged_since },
+            Totals {
+                sent,
+                lost,
+                received_bytes: udp_rx.bytes,
+                shortest_round_trip: path.min_rtt,
+                unacknowledged_since,
+            },
         )
     }
 

@@ -4,6 +4,7 @@
 //! that rations UDP. Such a link has a pulse, but goes on losing much of what it sends however far the pace falls.
 //! Or it hears the other end, which does not hear it.
 //! A cut or an overflowing queue loses as much, but only once. A poor radio link loses as much, and still carries a lot.
+//! A very slow link overflows for many periods. But its packets wait in a queue, which a ration's do not, and they arrive.
 
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,9 @@ const BAD_SHARE: u64 = 5;
 /// the least pace, to which a ration brings a link.
 const USEFUL_BYTES: f64 = 8000.0;
 const LEAST_ROUND_TRIP: Duration = Duration::from_millis(50);
+/// A link is only full if this many bytes a second get through, after a wait of this long and of its shortest round trip.
+const TRICKLE_BYTES: f64 = 2000.0;
+const LEAST_QUEUE: Duration = Duration::from_millis(250);
 /// Less than this may be a few pings.
 const LEAST_LOST: Traffic = Traffic { bytes: 1200, packets: 8 };
 
@@ -33,6 +37,7 @@ pub(super) struct Totals {
     pub(super) sent: Traffic,
     pub(super) lost: Traffic,
     pub(super) received_bytes: u64,
+    pub(super) shortest_round_trip: Duration,
     /// Nothing counts as lost until something later is acknowledged.
     pub(super) unacknowledged_since: Option<Instant>,
 }
@@ -70,7 +75,10 @@ impl StallWatch {
                 unit(totals.lost) - unit(before.lost) >= unit(LEAST_LOST).max(sent / share)
             };
             let is_unheard = totals.unacknowledged_since.is_some_and(|since| since <= began);
-            let is_bad = is_unheard || is_bad_in(|it| it.bytes) || is_bad_in(|it| it.packets);
+            let shortest = totals.shortest_round_trip;
+            let is_full = round_trip >= shortest + shortest.max(LEAST_QUEUE)
+                && delivered as f64 >= TRICKLE_BYTES * (now - began).as_secs_f64();
+            let is_bad = is_unheard || !is_full && (is_bad_in(|it| it.bytes) || is_bad_in(|it| it.packets));
             self.bad_periods = Some(if is_bad { self.bad_periods.unwrap_or(0) + 1 } else { 0 });
             self.start = (now, totals);
         }
@@ -88,13 +96,17 @@ mod tests {
 
     /// Whether a link stalls that sends and loses so many packets of `size` in each period.
     fn stalls(size: u64, periods: &[(u64, u64)]) -> bool {
+        stalls_behind(Duration::ZERO, size, periods)
+    }
+
+    fn stalls_behind(queue: Duration, size: u64, periods: &[(u64, u64)]) -> bool {
         let (mut now, mut totals) = (Instant::now(), (0, 0));
         let (mut watch, traffic) =
             (StallWatch::new(now), |packets| Traffic { bytes: packets * size, packets });
         periods.iter().any(|(sent, lost)| {
             (now, totals) = (now + SHORTEST_PERIOD, (totals.0 + sent, totals.1 + lost));
             let totals = Totals { sent: traffic(totals.0), lost: traffic(totals.1), ..Totals::default() };
-            watch.judge(now, Duration::ZERO, totals) == Flow::Stalled
+            watch.judge(now, queue, totals) == Flow::Stalled
         })
     }
 
@@ -109,5 +121,13 @@ mod tests {
         assert!(stalls(1350, &[(4000, 2400); 3]), "all large packets, among many");
         assert!(!stalls(30, &[(2, 1); 50]), "lost pings");
         assert!(!stalls(1350, &[(400, 300), (400, 100), (400, 4), (400, 300), (400, 4)]), "short cuts");
+    }
+
+    #[test]
+    fn a_full_link_on_which_bytes_arrive_is_not_stalled() {
+        let queue = Duration::from_millis(500);
+        assert!(!stalls_behind(queue, 1350, &[(100, 82); 50]), "0.1 Mbit/s");
+        assert!(stalls_behind(queue, 1350, &[(100, 99); 3]), "next to nothing arrives");
+        assert!(stalls_behind(queue / 5, 1350, &[(100, 82); 3]), "a ration, with some jitter");
     }
 }
