@@ -20,6 +20,23 @@ of the list, a retry and a relay all get the same answer, and nothing has to rem
 
 A gap of up to 64 entries draws no line. Otherwise a link that drops for two seconds would make a backlog of the saves of those seconds, at every site.
 
+## Saves from just before the link opens
+
+In `hawser-bench fleet` the slowest small save to the vessel took 31 to 50 s, with a median of 2 s. It was made after the network's return, in the seconds that gateways take to connect,
+and so lay below the line. `save-just-before-link-opens` confirmed that: such a note came after 740 of 750 older files, and now after 3.
+
+A gateway marks where its log stands once a second, and draws the line at the oldest mark of the last 15 s. For each origin it goes back by at most 32 entries, so a flood stays backlog.
+Leaving out a fixed number of entries would need no marks, but would send the end of every origin's backlog express, however old.
+
+`hawser-bench --seed 2 fleet --sites 2 --files 1500 --operations 6000 --mbit 1`, one run each on a loaded machine, in seconds:
+
+| | Median save to the vessel | Slowest | Catch-up |
+|---|---|---|---|
+| The line at link-up | 1.7 | 33.2 | 50.4 |
+| Up to 15 s before | 1.6 | 8.4 | 49.8 |
+
+A save still counts as backlog if its link takes over 15 s to open, or its site makes over 32 entries meanwhile.
+
 ## The queue
 
 Each user at each site has a line for each of three sizes, with 256 KiB on its way; a site has twice that. The least loaded line goes first.
@@ -63,7 +80,7 @@ An order within each backlog would have been less code. But 500 files of each au
 It is off in shorter backlogs, because leaving the order of saving costs bytes, and the whole is soon there.
 
 Its test on a real fleet first used 0.1 Mbit/s, and never passed. At that rate a full link counts as stalled, is reopened every 12 s and ends on TCP,
-where even `hawser fetch` of one file had not returned after 15 s. That is not mended. At 0.5 Mbit/s the test passes.
+where even `hawser fetch` of one file had not returned after 15 s. That has [since been mended](bad-networks.md#a-link-that-is-only-full). At 0.5 Mbit/s the test passes.
 
 Not done: the list does not outlast a restart of its node, a program that reads every file pushes people's out, and blobs that were asked for already keep
 their places, which is up to 64 MiB for each class.

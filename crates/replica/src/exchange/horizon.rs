@@ -1,12 +1,13 @@
 //! Telling a backlog from fresh saves, with no clock.
 //!
-//! What a site held when a link came up is a backlog to its peer, and stays one at every site that it is passed on to.
+//! What a site held shortly before a link came up is a backlog to its peer, and stays one at every site that it is passed on to.
 //! That is always said before the entries are sent. It steers only the order in which bytes are fetched.
 //!
 //! A vessel returns with its entries up to timestamp 900, and tells its hub so. The hub tells each office. A save
 //! made on board a second later has timestamp 901, and is fresh everywhere.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use hawser_model::{Lamport, Origin};
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,11 @@ use crate::{Log, Vector};
 
 /// So few entries are no backlog. A link that opens while people work, or drops for a moment, finds as many.
 const FEW_ENTRIES: u64 = 64;
+
+/// A link opens some seconds after the network is back. What was saved in between is fresh, up to so many entries of each origin.
+const LEAD: Duration = Duration::from_secs(15);
+const LEAD_ENTRIES: u64 = 32;
+const MARK_EVERY: Duration = Duration::from_secs(1);
 
 /// For each origin, the timestamp of the last entry that is not fresh.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +58,40 @@ impl FromIterator<(Origin, Lamport)> for Horizon {
     }
 }
 
+/// How many entries of each origin a log held, and the timestamp of the last.
+type Tips = BTreeMap<Origin, (u64, Lamport)>;
+
+fn tips(log: &Log) -> Tips {
+    log.origins().map(|(origin, row)| (origin, (row.held, row.tip.lamport))).collect()
+}
+
+/// Where the log has stood during the last [`LEAD`], oldest first.
+#[derive(Default)]
+pub(super) struct Marks(VecDeque<(Duration, Tips)>);
+
+impl Marks {
+    pub fn handle_tick(&mut self, now: Duration, log: &Log) {
+        self.mark(now, || tips(log));
+    }
+
+    fn mark(&mut self, now: Duration, tips: impl FnOnce() -> Tips) {
+        if self.0.back().is_none_or(|(at, _)| now >= *at + MARK_EVERY) {
+            self.0.retain(|(at, _)| now <= *at + LEAD);
+            self.0.push_back((now, tips()));
+        }
+    }
+
+    /// For a link that opens with the log at `tips`. Each origin's is at the oldest mark that is near enough.
+    fn horizon(&self, tips: Tips) -> Horizon {
+        let drawn_back = |(origin, (held, last)): (Origin, (u64, Lamport))| {
+            let mut marks = self.0.iter().map(|(_, tips)| tips.get(&origin).copied().unwrap_or_default());
+            let mark = marks.find(|(held_then, _)| held <= held_then + LEAD_ENTRIES);
+            (origin, mark.map_or(last, |(_, last_then)| last_then.min(last)))
+        };
+        tips.into_iter().map(drawn_back).collect()
+    }
+}
+
 /// What one peer has been told of it.
 #[derive(Default)]
 pub(super) struct Notice {
@@ -61,8 +101,8 @@ pub(super) struct Notice {
 }
 
 impl Notice {
-    pub fn handle_link_up(&mut self, log: &Log) {
-        self.at_link_up = Some((log.held(), Horizon::of(log)));
+    pub fn handle_link_up(&mut self, log: &Log, marks: &Marks) {
+        self.at_link_up = Some((log.held(), marks.horizon(tips(log))));
     }
 
     /// What to tell a peer that `has` those entries, before it is sent any more. `own` is this site's horizon.
@@ -75,5 +115,35 @@ impl Notice {
         }
         self.known.merge(&news);
         (news.origins() > 0).then_some(news)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::SiteId;
+
+    use super::*;
+
+    /// How many entries are fresh when a link opens, if so many were made in each of the seconds before.
+    fn fresh(each_second: &[u64]) -> usize {
+        let origin = Origin { site: SiteId(1), nonce: 0 };
+        let (mut marks, mut held) = (Marks::default(), 1000);
+        let tips = |held| Tips::from([(origin, (held, Lamport(held)))]);
+        for (second, made) in (0..).zip(each_second) {
+            marks.mark(Duration::from_secs(second), || tips(held));
+            held += made;
+        }
+        let horizon = marks.horizon(tips(held));
+        (1..=held).filter(|last| !horizon.covers(origin, Lamport(*last))).count()
+    }
+
+    #[test]
+    fn a_few_saves_from_just_before_link_up_are_fresh() {
+        assert_eq!(fresh(&[0, 1, 0, 1, 0]), 2);
+        assert_eq!(fresh(&[1; 100]), 16, "only those of the last seconds");
+        assert_eq!(fresh(&[10; 100]), 30, "and only so many");
+        assert_eq!(fresh(&[5000, 0, 1]), 1, "a save after a flood");
+        assert_eq!(fresh(&[0, 5000]), 0, "the flood itself");
+        assert_eq!(fresh(&[]), 0, "a gateway that has just started");
     }
 }

@@ -36,7 +36,7 @@ pub use rift::Stance;
 use crate::{Batch, Claim, Command, Log, Vector};
 use feed::Feed;
 pub use feed::Keys;
-use horizon::Notice;
+use horizon::{Marks, Notice};
 use rest::{Heeds, Rest};
 use rift::Rift;
 
@@ -86,6 +86,7 @@ pub struct Exchange {
     /// When each peer was last known to have more than this site, as a primary that has yet to commit.
     ahead: BTreeMap<SiteId, Duration>,
     horizon: Horizon,
+    marks: Marks,
 }
 
 /// How a peer's log stands to this site's.
@@ -185,6 +186,7 @@ impl Exchange {
             waiting: None,
             ahead: BTreeMap::new(),
             horizon: Horizon::default(),
+            marks: Marks::default(),
         }
     }
 
@@ -248,6 +250,11 @@ impl Exchange {
             peer.heard.is_some() && (*site == primary || now >= peer.connected + PRIMARY_FIRST)
         };
         !self.peers.values().any(has_more) && (log.is_committing() || self.peers.iter().any(is_best))
+    }
+
+    /// Notes where the log stands, so that saves from just before a link opens count as fresh. Call it every second, or more often.
+    pub fn handle_tick(&mut self, now: Duration, log: &Log) {
+        self.marks.handle_tick(now, log);
     }
 
     /// There is a new link to `peer`, in place of any other.
@@ -395,6 +402,9 @@ impl Exchange {
         let announce_due = peer.told.as_ref().is_none_or(|(_, at)| now >= *at + ANNOUNCE_EVERY);
         let announces = announce_due && (std::mem::take(&mut peer.is_behind_on_us) || !quiet && !followed);
         if let Some(status) = peer.tell(now, log, reaches_primary, news.is_some() || announces) {
+            if status.number == 1 {
+                peer.notice.handle_link_up(log, &self.marks);
+            }
             return Some(Message::Status(status));
         }
         if let Some(news) = news {
@@ -608,9 +618,6 @@ impl Peer {
             reaches_primary,
             committing,
         };
-        if number == 1 {
-            self.notice.handle_link_up(log);
-        }
         self.audited = digest.map(|_| now).or(self.audited);
         self.told = Some((Status { held, ..status.clone() }, now));
         Some(status)

@@ -124,7 +124,10 @@ impl Trader {
         let stir = async {
             let mut positions = self.site.positions();
             loop {
-                self.with(|exchange, now, log| self.round(exchange, now, log));
+                self.with(|exchange, now, log| {
+                    exchange.handle_tick(now, log);
+                    self.round(exchange, now, log)
+                });
                 tokio::select! {
                     changed = positions.changed() => if changed.is_err() { break },
                     () = self.dispatch.stirred() => {}
