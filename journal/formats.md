@@ -47,3 +47,24 @@ Nor had any store been large enough to leave its journal, so fjall's tables were
 And a bundle from a fleet with a truncated log has only bytes, so one more was exported from the second fleet, to cover signed batches.
 
 What each site must show was recorded by 7106f08 as well. The scripts also hold with every node's clock 20 years ahead: certificates do not expire, and the retention is a century.
+
+## Upgrading a running fleet
+
+Tried with the programs of both releases on one machine: three sites, one of them with three nodes. One run each, on a loaded machine. No script is kept, since the tests have no older program.
+
+| Case | Outcome |
+|---|---|
+| Sites are upgraded one after the other, with unsent saves at each step | Links between releases are refused. Afterwards all five nodes have all 35 files |
+| What the new side says | Its log named the cause, but `status` said only that links "are closed at once". It now names it too. The old side logs "it sent nonsense" |
+| All nodes of a site are stopped, cleanly or by SIGKILL, and start with the new program | All agree |
+| A site has nodes of both releases, and plain saves are made | All agree, which misled us at first |
+| The same, with folders that are given a date, under a new leader | The old node showed another tree, then met a record that it could not read, and stayed wrong after its upgrade. So nodes of two releases now refuse each other (`PROTOCOL` in `net/src/greeting.rs`) |
+| A node is down while folders are given a date under 7106f08, and returns after the upgrade | **It shows another tree, with wrong bytes, and raises `nodes-differ`.** The others are right. That was in two runs of three. Without `touch -d` and `cp -a` all agreed |
+
+The last is not mended. A command in the site log must do the same in every release, and nothing checks that. The likely cause is that a folder's date is now logged
+where it was not (`tree/src/shown/listing.rs`), so a node that replays the old commands numbers its entries differently. Other commands have changed too, such as `Lack`.
+
+`hawser reset` did not cure it in that young site: the log was still whole, so the node replayed it again. A log that has been purged, as it is from 16 MiB on, gives it a snapshot instead.
+So does joining as a new node, once the log has 500 entries. Only the joining was tried. The remedy to build is to purge the site log at a new release's first start, so that nobody replays across an upgrade.
+
+A link's lanes for the log and for content do not wait for the introduction. So two releases may trade for a moment before they refuse each other. No harm from that was seen.

@@ -203,7 +203,8 @@ async fn introduce(shared: &Shared, tcp: TcpStream, to: &NodeAddr, service: Serv
         if Peer::of(stream.get_ref().1).is_none_or(|peer| peer.generation != identity.me.generation) {
             return Err(violation("one of the two has yet to be given the site's new keys"));
         }
-        greeting::greet(&mut stream, Purpose::Calls { node: to.id, service, from }).await?;
+        let purpose = Purpose::Calls { node: to.id, service, from, protocol: greeting::PROTOCOL };
+        greeting::greet(&mut stream, purpose).await?;
         greeting::welcome(&mut stream).await.map(|()| stream)
     })
     .await

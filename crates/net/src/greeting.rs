@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use hawser_model::{NodeId, SiteId, Tenure, codec};
+use hawser_model::{Added, NodeId, SiteId, Tenure, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -15,6 +15,9 @@ use crate::{Service, Stream, frame, violation};
 
 const MAX_GREETING_BYTES: usize = 512;
 
+/// Of what a site's nodes say to each other, and write in its log. 7106f08 has 0.
+pub(crate) const PROTOCOL: u32 = 1;
+
 /// What a connection is for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Purpose {
@@ -23,6 +26,8 @@ pub(crate) enum Purpose {
         node: NodeId,
         service: Service,
         from: String,
+        #[serde(with = "Added::<5103>")]
+        protocol: u32,
     },
     Link,
     Join,
@@ -50,6 +55,8 @@ pub(crate) enum Refusal {
     Retired(Tenure),
     #[error("the relay does not reach that node either")]
     NoPath,
+    #[error("it runs another release of Hawser; all nodes must run the same")]
+    OtherRelease,
 }
 
 /// Shakes hands with a node of `site`, and nobody else.

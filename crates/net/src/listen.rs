@@ -95,7 +95,15 @@ async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
     let (me, peer) = (shared.identity.me, Peer::of(stream.get_ref().1));
     let is_neighbour = |peer: Peer| (peer.site, peer.generation) == (me.site, me.generation);
     let refusal = match (greeting::purpose(&mut stream).await?, peer) {
-        (Purpose::Calls { node, service, from }, Some(peer)) if is_neighbour(peer) => {
+        (Purpose::Calls { from, protocol, .. }, Some(peer))
+            if is_neighbour(peer) && protocol != greeting::PROTOCOL =>
+        {
+            // It calls again at once.
+            static SAID: std::sync::Once = std::sync::Once::new();
+            SAID.call_once(|| tracing::error!(node = from, error = %Refusal::OtherRelease, "refused a node of this site"));
+            Refusal::OtherRelease
+        }
+        (Purpose::Calls { node, service, from, .. }, Some(peer)) if is_neighbour(peer) => {
             shared.names.note_caller(&from, host);
             if node != me.node {
                 shared.strays.lock().insert(peer.node, (from, Instant::now()));

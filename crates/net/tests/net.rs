@@ -319,3 +319,23 @@ async fn where_udp_is_blocked_a_link_uses_tcp_and_is_replaced_when_it_falls_sile
     wire.send_replace(true);
     working(&links_a, &links_b).await;
 }
+
+#[tokio::test]
+async fn a_node_of_the_release_before_is_refused_by_its_own_site() {
+    use hawser_model::codec;
+    use tokio::io::AsyncReadExt;
+
+    let (bergen, _) = fleet();
+    let (server, at_server) = node(&bergen, 1).await;
+    let tcp = TcpStream::connect(&at_server.address).await.unwrap();
+    let connector = tokio_rustls::TlsConnector::from(bergen.identity(NodeId(2)).client);
+    let mut stream = soon(connector.connect(hawser_trust::server_name(server.site()), tcp)).await.unwrap();
+    let greeting_of_7106f08 = codec::encode(&(0u8, at_server.id, Service::Site, "127.0.0.1:1"));
+    stream.write_u32(greeting_of_7106f08.len() as u32).await.unwrap();
+    stream.write_all(&greeting_of_7106f08).await.unwrap();
+    stream.flush().await.unwrap();
+    let mut answer = vec![0; soon(stream.read_u32()).await.unwrap() as usize];
+    soon(stream.read_exact(&mut answer)).await.unwrap();
+    let other_release = 6u8;
+    assert_eq!(answer, codec::encode(&Err::<(), _>(other_release)));
+}

@@ -4,11 +4,12 @@
 //! An earlier life is traded nothing. Told of the later one, it closes its links, takes no more changes,
 //! and [delivers](crate::links::delivery) what it has saved.
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use ed25519_dalek::SigningKey;
 use hawser_model::{Added, FleetChange, Founding, SignedFounding, SiteId, codec};
-use hawser_net::{Lane, LinkClosed};
+use hawser_net::{Lane, LinkClosed, Trouble};
 use hawser_replica::Command;
 use hawser_site::Site;
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,27 @@ impl Said {
             Err(LinkError::Superseded)
         } else {
             Ok(())
+        }
+    }
+}
+
+/// The sites that ran another release when they last introduced themselves.
+#[derive(Default)]
+pub(crate) struct OtherReleases(parking_lot::Mutex<HashSet<SiteId>>);
+
+impl OtherReleases {
+    pub(crate) fn note(&self, peer: SiteId, introduction: &Result<Founding, LinkError>) {
+        match introduction {
+            Err(LinkError::OtherRelease) => self.0.lock().insert(peer),
+            Err(LinkError::Closed(_)) => false,
+            _ => self.0.lock().remove(&peer),
+        };
+    }
+
+    /// The network knows only that such a site's links close.
+    pub(crate) fn explain(&self, peer: SiteId, trouble: &mut Trouble) {
+        if self.0.lock().contains(&peer) {
+            trouble.reason = format!("{} (when last reached, {})", trouble.reason, LinkError::OtherRelease);
         }
     }
 }
@@ -113,4 +135,24 @@ async fn record(site: &Site, founding: SignedFounding) -> Result<(), LinkError> 
     let me = site.view().tree().site();
     let found = FleetChange::Found { site: me, founding, addresses: Vec::new() };
     site.execute_remote(Command::Fleet(found)).await.map(drop).map_err(LinkError::Refused)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_release_is_named_until_the_site_is_upgraded() {
+        let (others, peer) = (OtherReleases::default(), SiteId(1));
+        let is_named_after = |introduction| {
+            let mut trouble = Trouble { reason: "its links close".to_owned(), seconds: 0 };
+            others.note(peer, &introduction);
+            others.explain(peer, &mut trouble);
+            trouble.reason.contains("another release")
+        };
+        assert!(!is_named_after(Err(LinkClosed.into())));
+        assert!(is_named_after(Err(LinkError::OtherRelease)));
+        assert!(is_named_after(Err(LinkClosed.into())), "the other end may hang up first");
+        assert!(!is_named_after(Ok(Founding::default())));
+    }
 }

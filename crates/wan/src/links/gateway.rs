@@ -32,6 +32,7 @@ pub(crate) struct Gateway {
     pub(crate) marks: Arc<Marks>,
     steward: Arc<Steward>,
     twins: Arc<Twins>,
+    other_releases: Arc<founding::OtherReleases>,
     /// See [`Config::primary`].
     first_contact: Route,
     /// How many sealed authorities the log had brought when the exchange was given its key.
@@ -56,6 +57,7 @@ impl Gateway {
             marks: Marks::new(site.clone(), net.site(), key, twins.clone()).into(),
             steward: Steward::new(net.site()).into(),
             twins,
+            other_releases: Arc::default(),
             first_contact: config.first_contact(),
             authorities: view.sealed_authorities().len(),
             remembered: config.other_sites.clone(),
@@ -65,10 +67,12 @@ impl Gateway {
     }
 
     pub(crate) fn contact(&self) -> Contact {
+        let mut troubles = self.links.troubles();
+        troubles.iter_mut().for_each(|(site, trouble)| self.other_releases.explain(*site, trouble));
         Contact {
             connected: self.links.connected(),
             on_demand: self.links.spared(),
-            troubles: self.links.troubles(),
+            troubles,
             impasses: self.trader.impasses(),
             diverged: self.trader.diverged(),
             twins: self.twins.known(Instant::now()),
@@ -128,9 +132,12 @@ impl Gateway {
             let (trader, marks, fetcher) = (self.trader.clone(), self.marks.clone(), self.fetcher.clone());
             let (name, twins, steward) = (self.name(peer), self.twins.clone(), self.steward.clone());
             let (site, (accepted, said)) = (self.site.clone(), founding::Said::channel());
+            let other_releases = self.other_releases.clone();
             tasks.spawn(report(name.clone(), async move { trader.link(peer, said, round_trip, log).await }));
             tasks.spawn(report(name.clone(), async move {
-                accepted.send_replace(Some(founding::introduce(&site, &twins, peer, &mut control).await?));
+                let introduction = founding::introduce(&site, &twins, peer, &mut control).await;
+                other_releases.note(peer, &introduction);
+                accepted.send_replace(Some(introduction?));
                 marks.link(peer, control, &steward).await
             }));
             tasks.spawn(async move {
