@@ -59,6 +59,7 @@ Tried with the programs of both releases on one machine: three sites, one of the
 | All nodes of a site are stopped, cleanly or by SIGKILL, and start with the new program | All agree |
 | A site has nodes of both releases, and plain saves are made | All agree, which misled us at first |
 | The same, with folders that are given a date, under a new leader | The old node showed another tree, then met a record that it could not read, and stayed wrong after its upgrade. So nodes of two releases now refuse each other (`PROTOCOL` in `net/src/greeting.rs`) |
+| With that refusal, a site of three is upgraded node by node | The first new node serves nothing. After the second, no node does until the third is upgraded. No save that succeeded is lost |
 | A node is down while folders are given a date under 7106f08, and returns after the upgrade | **It shows another tree, with wrong bytes, and raises `nodes-differ`.** The others are right. That was in two runs of three. Without `touch -d` and `cp -a` all agreed |
 
 The last is not mended. A command in the site log must do the same in every release, and nothing checks that. The likely cause is that a folder's date is now logged
