@@ -443,3 +443,24 @@ The audit's own mistakes, both mended:
 
 1. A wiped node was to join by name while the name server's site was cut off. It failed, as it must, and stayed down.
 2. The retired site's disk had been full three minutes earlier, so it gave up root's old version at once, as the manual says. Its log shows the 300,291 bytes.
+
+## After the merge of hubs, patches and cheaper rounds
+
+By an auditor who had written none of the code. The program was the debug build that `make test` had used. Nothing was left out, each run had 120 s of faults, and none was repeated.
+Up to five ran at a time, each on six or seven cores of its own, at a load of 18 to 475. **At d867270, 8 of 8 seeds held.**
+
+| Commit | Seed | Kind | Calls | Verdict |
+|---|---|---|---|---|
+| d867270 | 1701 | wider | 54,064 | Held |
+| | 1702 | usual | 45,365 | Held |
+| | 1704 | upkeep | 57,555 | Held |
+| | 1705 | network | 47,548 | Held |
+| | 1706 | sick | 56,356 | Held |
+| | 1707 | hubs, with all six finales | 35,950 | Held |
+| | 1708 | editors | 18,559 | Held |
+| | 1709 | blackouts | 46,847 | Held |
+
+*Behind* did not show, though nodes came back with an old disk ten times (`old-voter`). These runs had more cores each than those in which it did, so they do not show that it is gone.
+
+No run put P29 or P39 to the test, and none was of `--rarer`, where *Folder* shows, of `--services` or of `--backups`.
+**Three later changes to the product were not audited:** 3ffb152 (a full link is not stalled), 9c43ae0 (saves just before link-up) and 1100922 (another release is refused).

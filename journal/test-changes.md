@@ -224,7 +224,7 @@ Read by somebody who had written none of these changes. Those of the two section
 
 ## From 8143a38 on, and what the readers before had left
 
-Read by somebody who had written none of these changes. Nothing was compiled or planted for it. **The next reader begins at c7fdc3b.**
+Read by somebody who had written none of these changes. Nothing was compiled or planted for it. **The next reader begins at d6e5cd6.**
 
 | Change | Verdict |
 |---|---|
@@ -241,3 +241,6 @@ Read by somebody who had written none of these changes. Nothing was compiled or 
 | Six flipped bits for nine, in a file that several threads read (eac58aa) | Slightly less strict. Each must still be found, and the list must equal that of `verify`. |
 | `retiring-is-refused-with-nothing-to-lose.sh` ignores the status of `restore` (b33914c) | Less strict on the status. The bytes are still compared. |
 | The tests of slices by time go with their code (8c90c3c); new arguments and messages (afdbb9d, 62f7533, ab26ee0); appends by programs in sight (d87886b) | As strict, and the last is stricter |
+| `kill` in `lib.sh` signals only the script's own processes (81aa143) | As strict. Every call in the scripts was read: none names a group or a job, or uses `-s`, which it would not understand. Each script has a session of its own under `run`, and a lab's nodes are in it. A `kill -0` no longer takes a stranger for the program. **It does not cover** the `kill -0` inside `sh -c`, which sends nothing, or a program's own signals. That reused ids caused the failure is a guess, as its note says. |
+| The test of stalls takes a queue's length (3ffb152) | As strict: the older cases pass none, as before. Three cases and a script at 0.1 Mbit/s are added, so the fault that 283bc1c avoided has a test. |
+| Saves just before link-up (9c43ae0), and nodes of another release (1100922) | Stricter. They only add tests. |
