@@ -62,10 +62,14 @@ Tried with the programs of both releases on one machine: three sites, one of the
 | With that refusal, a site of three is upgraded node by node | The first new node serves nothing. After the second, no node does until the third is upgraded. No save that succeeded is lost |
 | A node is down while folders are given a date under 7106f08, and returns after the upgrade | **It shows another tree, with wrong bytes, and raises `nodes-differ`.** The others are right. That was in two runs of three. Without `touch -d` and `cp -a` all agreed |
 
-The last is not mended. A command in the site log must do the same in every release, and nothing checks that. The likely cause is that a folder's date is now logged
+The last is mended below. A command in the site log must do the same in every release, and nothing checks that. The likely cause is that a folder's date is now logged
 where it was not (`tree/src/shown/listing.rs`), so a node that replays the old commands numbers its entries differently. Other commands have changed too, such as `Lack`.
 
 `hawser reset` did not cure it in that young site: the log was still whole, so the node replayed it again. A log that has been purged, as it is from 16 MiB on, gives it a snapshot instead.
-So does joining as a new node, once the log has 500 entries. Only the joining was tried. The remedy to build is to purge the site log at a new release's first start, so that nobody replays across an upgrade.
+So does joining as a new node, once the log has 500 entries. Only the joining was tried.
+
+So a release's first start now purges all that the node has applied, before Raft begins, and marks the log (`sitelog/src/upgrade.rs`). Purging once the site is up would be too late, since a site that
+has restarted waits for the very node that is behind. With both programs and dated folders, the node that had been down differed in two runs of two before. Afterwards it was sent a snapshot and agreed, in two of two.
+What a node has logged and not yet applied is still executed by the new program. After a clean stop that is next to nothing, and after a power cut about a second of commands. A log of changed rows would end that too.
 
 A link's lanes for the log and for content do not wait for the introduction. So two releases may trade for a moment before they refuse each other. No harm from that was seen.

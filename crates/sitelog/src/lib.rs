@@ -35,6 +35,7 @@ mod submit;
 mod supervisor;
 mod trust;
 mod types;
+mod upgrade;
 mod upkeep;
 mod wal;
 mod wire;

@@ -60,6 +60,7 @@ pub(crate) async fn run(node: Arc<Node>, mut orders: mpsc::Receiver<Order>) {
     loop {
         let outcome = async {
             node.align_log().await?;
+            node.drop_earlier_releases_commands().await?;
             if let Some(Order { plan, done }) = order.take() {
                 node.take_over(&plan).await?;
                 done.send(()).ok();

@@ -9,3 +9,4 @@ mod members;
 mod network;
 mod site;
 mod trust;
+mod upgrade;
