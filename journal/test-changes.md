@@ -244,3 +244,5 @@ Read by somebody who had written none of these changes. Nothing was compiled or 
 | `kill` in `lib.sh` signals only the script's own processes (81aa143) | As strict. Every call in the scripts was read: none names a group or a job, or uses `-s`, which it would not understand. Each script has a session of its own under `run`, and a lab's nodes are in it. A `kill -0` no longer takes a stranger for the program. **It does not cover** the `kill -0` inside `sh -c`, which sends nothing, or a program's own signals. That reused ids caused the failure is a guess, as its note says. |
 | The test of stalls takes a queue's length (3ffb152) | As strict: the older cases pass none, as before. Three cases and a script at 0.1 Mbit/s are added, so the fault that 283bc1c avoided has a test. |
 | Saves just before link-up (9c43ae0), and nodes of another release (1100922) | Stricter. They only add tests. |
+
+The final `converge` that 5e48dd8 took from the test of fresh saves is back, and passes.

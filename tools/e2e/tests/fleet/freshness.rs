@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use hawser_e2e::{Link, PATIENCE, eventually, fleet_of, noise, privileged};
+use hawser_e2e::{Link, PATIENCE, converge, eventually, fleet_of, noise, privileged};
 
 /// Of 20 KB each, they are four minutes of the link.
 const BACKLOG_FILES: u64 = 750;
@@ -43,6 +43,8 @@ fn saves_after_link_up_pass_the_backlog_both_ways_through_a_third_site() {
         let incoming_bytes = lab.status(to).unwrap().incoming_bytes;
         assert!(incoming_bytes > BACKLOG_FILES * 20_000 / 2, "{to} lacks only {incoming_bytes} bytes");
     }
+    lab.reshape("skarv", Link::UNSHAPED).unwrap();
+    converge(&lab);
 }
 
 #[test]
