@@ -10,6 +10,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [The baseline](baseline.md)
 - [The figures of the first releases](first-figures.md)
 - [What the fixes since 0e48e28 cost](costs.md)
+- [d8672704 against 7106f08](against-7106f08.md)
 
 ## Conflicts and saves
 
