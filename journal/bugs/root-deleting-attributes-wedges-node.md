@@ -11,3 +11,7 @@ Status: fixed
 
 **Cost.** In that state even root must first make room in some other way. Attributes that compress well [were missed](compressible-attributes-wedge-node.md).
 **Review.** Run: the story that had stopped the node in five of eight runs held in six of six. So did one run with renames and deletes of files whose attributes compress well.
+
+**Seen again,** once in some 50 runs at db188143, with no log kept. In about one run of eight a compaction meets the full disk, and rows then wait in memory. By the code, `admit_rewrite` has by then let through changes
+for a quarter of the reserve, 12 MB on that disk, while only 6 MB of the room were left for them. The room is now 32 MB, and changes are still refused from 2 MB on. That cause is not proven, and on a disk
+with a reserve of over 120 MB the admitted changes can still be more than the room.

@@ -46,7 +46,10 @@ const AMPLE_FREE_BYTES: u64 = 256 << 20;
 const WRITE_BEHIND_ROWS: usize = 1_000;
 
 /// The most bytes of rows that wait in memory for room on the disk. Each commit copies them.
-const MOST_BYTES_BEHIND: usize = 8 << 20;
+const MOST_BYTES_BEHIND: usize = 32 << 20;
+
+/// Beyond this, large changes are refused. The rest of the room is for those that had been admitted before.
+const FAR_BEHIND_BYTES: usize = 2 << 20;
 
 /// Why a store cannot be opened.
 #[derive(Debug, thiserror::Error)]

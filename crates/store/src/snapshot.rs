@@ -12,7 +12,7 @@ use hawser_tree::storage::{Reads, Rows, Scan, Table};
 
 use crate::generation::Generation;
 use crate::hot::Commit;
-use crate::{MOST_BYTES_BEHIND, NOTES, full_key, readers, size_of_rows};
+use crate::{FAR_BEHIND_BYTES, NOTES, full_key, readers, size_of_rows};
 
 /// A piece of an export ends with the row that takes it past this.
 const PIECE_BYTES: usize = 1 << 20;
@@ -95,7 +95,7 @@ impl Snapshot {
 
     /// Whether so many rows wait in memory that large changes would soon use up the room for that.
     pub fn is_far_behind(&self) -> bool {
-        self.0.as_ref().is_some_and(|taken| size_of_rows(&taken.unwritten) > MOST_BYTES_BEHIND / 4)
+        self.0.as_ref().is_some_and(|taken| size_of_rows(&taken.unwritten) > FAR_BEHIND_BYTES)
     }
 
     /// The directory of the database, for whoever keeps room ahead of its journal.
