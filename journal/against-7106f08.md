@@ -57,3 +57,8 @@ Each cell has the three seeds in order. "Bytes" are those on the wire, in floors
 - Nodes peak up to 140 MB higher in `fast-links`.
 
 Made-up archives gain more than [real files](patches.md) do, and their floor does not unpack them. In `fast-links`, both sites and the link shared eight cores.
+
+## The standard catch-up, checked
+
+`--seed 1 catch-up` was then run once for each program, side by side on a machine that also ran tests, with a debug build of db188143. Both passed the check of every byte, and both ended with the
+35 expected conflict copies and no needless one. They took 185.4 s (7106f08) and 180.6 s, which says only that nothing grew much slower. They were stopped before their floors were found; that seed's was 153 s.
