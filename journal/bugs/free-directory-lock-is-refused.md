@@ -6,3 +6,5 @@ Status: tried and failed
 **Fix.** None is known. A refusal harms less than two holders. A `flock` that opens the directory itself, or waits, gets the permit.
 **Test.** `tests/defects/locks/free-directory-lock-is-refused.sh`, which is expected to fail.
 **Cost.** None.
+
+**A regression.** The script holds with 7106f08, where such locks did not cross nodes at all.
