@@ -1,6 +1,6 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: setup lint schema check test test-build test-tools audit campaign bench package demo demo-stop
+.PHONY: setup lint schema check test test-build test-tools audit campaign bench release-check package demo demo-stop
 
 setup:
 	scripts/setup
@@ -9,6 +9,7 @@ lint:
 	scripts/setup --for check
 	tests/defects/run --lists
 	scripts/lint
+	scripts/build-next --check
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings
 	cargo run --quiet --bin hawser-formats
@@ -26,6 +27,7 @@ test: setup
 
 test-build: lint
 	scripts/run-tests --build
+	scripts/build-next
 	cargo test --workspace --doc
 
 test-tools:
@@ -44,6 +46,10 @@ campaign: setup
 bench: setup
 	cargo build --release
 	target/release/hawser-bench catch-up
+
+# Installs from the package and with cargo, and upgrades a fleet of the last release. Run it before each release.
+release-check: setup
+	tests/releases/run
 
 package:
 	scripts/package

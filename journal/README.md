@@ -10,11 +10,14 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [The baseline](baseline.md)
 - [The figures of the first releases](first-figures.md)
 - [What the fixes since 0e48e28 cost](costs.md)
-- [d8672704 against 7106f08](against-7106f08.md)
+- [Every timing against 7106f08, 96617ca and other systems](against-7106f08.md)
 
 ## Conflicts and saves
 
 - [The conflict rules](conflict-rules.md)
+- [Two members of a group make the same folder](group-folders.md)
+- [Keeping the old revision until the new is here](revisions.md)
+- [Appending at two sites](appending-at-two-sites.md)
 - [A save claims its name; it does not move the other versions away](claims.md)
 - [Drafts: how a save by replacement becomes one version](drafts.md)
 - [Which renames are saves](identity.md)
@@ -31,6 +34,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 
 - [Rollback and replay](replay.md)
 - [Replay on several threads](parallel-replay.md)
+- [Landing and replay beyond one thread](landing.md)
 - [Dropping history](reclaiming.md)
 - [One way back](rejoining.md)
 - [Changing the primary, and taking commits back](succession.md)
@@ -39,8 +43,12 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [A version whose bytes nobody has is missing, and is never given up](missing-versions.md)
 - [Seeding a site](seeding.md)
 - [Bundles](bundles.md)
+- [Backups](backups.md)
 - [Who may speak for a site](trust.md)
+- [What a thief's entries may do](void-entries.md)
 - [Formats that only grow](formats.md)
+- [Converting format 2](converting.md)
+- [Levels: two releases in one fleet](levels.md)
 
 ## Links
 
@@ -52,11 +60,21 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Sending only what changed](deltas.md)
 - [Seeing through compressed formats](expanding.md)
 - [Keeping a fast link full](content-pipeline.md)
+- [Three nodes in port](port.md)
+- [People's calls during a fast catch-up](giving-way.md)
 - [Sending them as patches](patches.md)
+- [Compressing patches harder than zstd](squeezing.md)
 - [Which bytes go first, and by which way](content-order-and-relaying.md)
 - [Hubs, and a tree among the offices](hubs.md)
+- [A vessel's return to a large fleet](return-to-a-fleet.md)
+- [A hundred sites, on several machines](a-hundred-sites.md)
 - [What is fresh, and what comes first in a long backlog](fresh-saves.md)
+- [A fresh save passes a long log, as a preview](previews.md)
+- [Why the first saves after link-up waited](first-saves-after-link-up.md)
+- [One pacer for a site's link: tried, and not kept](one-pacer.md)
+- [The log's bytes on a slow link](log-on-a-slow-link.md)
 - [Where a catch-up's bytes go](catch-up-bytes.md)
+- [A metered link](metered-links.md)
 
 ## Inside a site
 
@@ -65,10 +83,14 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [A blackout at sea: restarting without one node](blackout.md)
 - [Losing a node: what the others feel](failover.md)
 - [Power loss on separate machines](power-loss.md)
+- [Three nodes on three machines](separate-machines.md)
 - [One bad command costs one command](poison-commands.md)
 - [Bytes inside a site](bytes-in-a-site.md)
 - [What a small save costs](small-saves.md)
 - [Cheaper rounds, slices by time, and a node that is behind](rounds.md)
+- [A site log of changed rows](rows-in-the-log.md)
+- [A crowd's saves, a lone save, and a minute away](crowds.md)
+- [A working month of the whole firm, and what fills a node's memory](working-month.md)
 - [What is in the tail of a save](stalls.md)
 
 ## Storage
@@ -83,11 +105,14 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [History is not free space](history-guarantee.md)
 - [What deletes bytes, and what says that they are lacking](deleting.md)
 - [Old bytes, and scrubbing](old-bytes-and-scrub.md)
+- [Looking after 40 TB](forty-terabytes.md)
 
 ## The mount
 
 - [The FUSE library, and what a signal does](fuse-library.md)
 - [Fresh reads across a site's nodes](fresh-reads.md)
+- [A quicker mount: loans, passes and riders](loans.md)
+- [A quicker mount: one thread for the kernel's requests, and what is left](crew.md)
 - [Zeros on Linux before 6.6](older-kernels.md)
 - [Node ids for directories that change behind the kernel's back](node-ids.md)
 - [Staging writes, and when other sites may see them](staging.md)
@@ -99,13 +124,19 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 
 ## Commands and the console
 
+- [Back to a time](back-to-a-time.md)
+- [Previous Versions](previous-versions.md)
+- [Open elsewhere](open-elsewhere.md)
 - [History and status, without a cost to each file](history-and-status.md)
 - [Reports say what they do not know](answers-about-state.md)
 - [Import and restore carry a thing over exactly, or say so](import-and-restore.md)
 - [Importing from a directory that others can change](import-walk.md)
+- [Following a server that stays in use](mirror.md)
+- [Serving the mount through NFS](nfs.md)
 - [The console](console.md)
 - [The console's key, and who else can hold its port](console-key.md)
 - [How little privilege the service needs](service.md)
+- [Usage and quotas, at no cost to a save](usage-and-quotas.md)
 
 ## Testing
 
@@ -120,5 +151,6 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [A fresh machine](fresh-machine.md)
 - [Where the tests' time went](test-time.md)
 - [What new testers found](testers.md)
+- [Reading the architecture as a newcomer](reading-the-architecture.md)
 - [Changes to what tests demand, since db3f671](test-changes.md)
 - [What the documents admitted at 0e48e28](admitted.md)

@@ -45,7 +45,7 @@ Each bug's own file says whether it is fixed, and names its test. What the fault
 | 36 | `ESTALE` | [calls-fail-with-estale](bugs/calls-fail-with-estale.md) |
 | 37 | Whoever may change a file reads its past | [history-after-replacing](bugs/history-after-replacing.md) |
 | 38 | A removed access list opens a file | [removed-access-list-opens-file-to-group](bugs/removed-access-list-opens-file-to-group.md) |
-| 39 | A revoked site's key signs entries | [revoked-site-signs-entries-in-a-bundle](bugs/revoked-site-signs-entries-in-a-bundle.md). **Left:** [member-passes-on-revoked-entries](bugs/member-passes-on-revoked-entries.md). |
+| 39 | A revoked site's key signs entries | [revoked-site-signs-entries-in-a-bundle](bugs/revoked-site-signs-entries-in-a-bundle.md). And [member-passes-on-revoked-entries](bugs/member-passes-on-revoked-entries.md). |
 | 40 | The authority cannot be replaced | [former-primary-cannot-be-revoked](bugs/former-primary-cannot-be-revoked.md) |
 | 41 | A restored site honours used tokens | [restored-site-honours-used-token](bugs/restored-site-honours-used-token.md), [cut-off-restored-site-honours-used-token](bugs/cut-off-restored-site-honours-used-token.md) |
 | 42 | The console's key | [console-key-to-local-user](bugs/console-key-to-local-user.md). **Left:** the console is not encrypted. |

@@ -464,3 +464,168 @@ Up to five ran at a time, each on six or seven cores of its own, at a load of 18
 
 No run put P29 or P39 to the test, and none was of `--rarer`, where *Folder* shows, of `--services` or of `--backups`.
 **Three later changes to the product were not audited:** 3ffb152 (a full link is not stalled), 9c43ae0 (saves just before link-up) and 1100922 (another release is refused).
+
+## After the log of rows, loans, previews and backups
+
+By an auditor who had written none of the code, with release builds and disks in memory. Nothing was left out, no run was repeated, and each had 120 s of faults unless the table says otherwise.
+The first six ran two at a time on three cores. The others ran up to nine at a time on all 32, at a load of about 55 to 110. **At c1488a11, 11 of 12 seeds held.** The other showed a known issue.
+
+| Commit | Seed | Kind | Calls | Verdict |
+|---|---|---|---|---|
+| A debug build from about 9b78a75f | 1801 | previews, for 80 s | 26,460 | Held |
+| | 1802 | rescues, for 15 s | 8,395 | Held |
+| 199288d7 | 1803 | previews | 37,151 | Held |
+| | 1804 | wider | 40,007 | P20: [retried-save-leaves-needless-copy](bugs/retried-save-leaves-needless-copy.md), which is newly found, open, and in ffea39c too |
+| abfcd57a | 1805 | hubs | 33,599 | Held |
+| | 1806 | upkeep | 42,018 | Held |
+| c1488a11 | 1811 | hubs, for 90 s, with all six finales | 27,079 | Held |
+| | 1812 | upkeep, for 60 s | 30,070 | Held |
+| | 1813 | backups | 50,190 | Held |
+| | 1814 | previews | 44,699 | Held |
+| | 1815 | blackouts | 48,050 | Held |
+| | 1816 | rarer | 50,164 | P13, P20: *Folder*. Every finding is of the counter under a directory's lock. |
+| | 1817 | services | 45,607 | Held |
+| | 1818 | rescues | 55,166 | Held |
+| | 1819 | wider | 56,505 | Held |
+| | 1820 | editors | 18,552 | Held |
+| | 1821 | sick | 50,411 | Held |
+| | 1822 | network | 50,143 | Held |
+
+Between them the last twelve put all forty promises to the test. *Behind* did not show.
+
+Runs of previews and of rescues are new. In the former, the vessel was still over 13,000 commits behind when the faults ended. Yet in 1801 it had by then read 49 of the offices' new versions, and the primary 12 of its own.
+So previews did run, but the judge does not demand that.
+
+**Not audited:** five later changes to the product, which are 61e16f96, 45c80589 and f2afc783 (previews), 1b242acc (a narrow link's limit) and 152ebf5e (`restore --at` beside an open file).
+No run was of `--upgrades`. The audit makes no `hawser backup` under load, raises no `destruction` alarm, and has stores too small for a new node to copy whole packs.
+
+At 4be0fabf, which has those five and c1d725d4, eight new seeds held, side by side, with 90 s of faults: 1831 and 1832 (previews), 1833 (rescues), 1834 (wider), 1835 (blackouts), 1836 (editors), 1837 (sick) and 1838.
+They were run by the author of `restore --at`, so this round is not independent. e1d90c8c came afterwards.
+
+## After link rules, notices, quotas and the past on the mount
+
+By an auditor who had written none of the code, with 90 s of faults and disks in memory. Nothing was left out, and no run was repeated.
+Up to four ran at a time on seven shared cores, at loads of 40 to 460. The builds were for release, without link-time optimisation, but for the first two and the made-up next release.
+**At a51b6500, 13 of 15 seeds held,** one of each kind. The other two showed known issues.
+
+| Commit | Seed | Kind | Calls | Verdict |
+|---|---|---|---|---|
+| About 3d079fa9 | 1901 | metered, in which half of the rules failed to be set | 29,656 | Held |
+| | 1902 | hubs | 29,390 | Held |
+| 3d079fa9 | 1903 | metered | 31,356 | Held |
+| | 1904 | upgrades | 31,571 | Held |
+| About e847a846 | 1905 | previews | 30,230 | Held |
+| | 1906 | wider | 34,553 | Held |
+| a51b6500 | 1911 | hubs, with all six finales | 24,723 | Held |
+| | 1912 | upkeep | 37,855 | Held |
+| | 1913 | previews | 31,921 | Held |
+| | 1914 | metered | 27,072 | Held |
+| | 1915 | backups | 41,959 | P20: *Restored*. The primary, restored while cut off, repeated two renames that its backup had caught. Both files had been deleted since, and were back, with records. |
+| | 1916 | upgrades, up to the next level | 35,880 | Held |
+| | 1917 | rescues | 37,254 | Held |
+| | 1918 | rarer | 33,601 | P13, P20: *Folder*. Every finding is of the counter under a directory's lock. |
+| | 1919 | services | 42,049 | Held |
+| | 1920 | wider | 30,643 | Held |
+| | 1921 | blackouts | 30,107 | Held |
+| | 1922 | sick | 32,257 | Held |
+| | 1923 | editors | 13,081 | Held |
+| | 1924 | network | 30,424 | Held |
+| | 1925 | usual | 33,426 | Held |
+
+Between them the last fifteen put all forty promises to the test. No round that has `--rarer` can hold throughout until *Folder* is mended.
+
+Metered runs are new, and runs of hubs now have old disks and clients that would notice an old name. A metered run excuses nothing for a rule. After 1901 it tries each command until that succeeds.
+In 1903, 14 rules were set, 9 of 91 opens for editing were told that the file was in use, and 403 documents were read in the past.
+
+**Not audited:** the later changes to the product, which so far are 46a46648 (no topping up), 0ad665d3 (a mirror) and 6ee58831 (a move of code).
+The audit has no `import --mirror`, no NFS, no quota that is reached, and no link rule across a change of primary.
+
+## After the last fixes to previews
+
+By another auditor who had written none of the code, with 90 s of faults and disks in memory. Nothing was left out, and no run was repeated.
+Five ran at a time on 32 shared cores, at loads of about 50. The build was for release, without link-time optimisation.
+**At de8786ba, all ten seeds held.** It has the three changes that the last round lacked, and 637824e4 and ec1d2469 (previews).
+
+| Seed | Kind | Calls | Verdict |
+|---|---|---|---|
+| 1941 | hubs, with all six finales | 35,835 | Held |
+| 1942 | previews | 35,605 | Held |
+| 1943 | previews | 35,341 | Held |
+| 1944 | rescues | 43,430 | Held |
+| 1945 | metered | 37,672 | Held |
+| 1946 | usual | 36,243 | Held |
+| 1947 | blackouts | 39,740 | Held |
+| 1948 | editors | 14,388 | Held |
+| 1949 | sick | 41,532 | Held |
+| 1950 | wider, with a takeover | 44,435 | Held |
+
+In both runs of previews every site showed some, 96 to 482 at the most.
+
+**Not audited:** P29, P31, P34, P36, P37, P39 and P40, which none of these put to the test. No run was of upkeep, backups, services, upgrades, a bad network or the rarer requests. Those last ran at a51b6500.
+
+## After restores, void keys and the rules against junk
+
+By an auditor who had written none of the code, with 120 s of faults and disks in memory. Nothing was left out, and no run was repeated.
+Two to four ran at a time on six shared cores, at loads of 100 to 260. The builds were for release, without link-time optimisation. **Of 17 seeds, 12 held.** None lost a save.
+
+| Commit | Seed | Kind | Verdict |
+|---|---|---|---|
+| 51a61d31 | 2103 to 2109 | backups, rescues, previews, wider, usual, sick, editors | Held |
+| | 2110 | rarer | P13, P20: *Folder* |
+| 1e5e3b75 | 2113, 2114 | blackouts, metered | Held |
+| | 2115 | hubs | P20: the audit's mistake 1 |
+| | 2116 | upkeep | P33: a restored vessel's `wait --site` had fetched 1,509 old versions when its 60 s ended. Probably the load, on two shared cores, but that is not proven. |
+| bd1f0c51 | 2121 | network | Held |
+| | 2122 | services | P6: the audit's mistake 2. The record holds when it is judged again. |
+| | 2123 | backups | P20: [restored-site-repeats-renamed-file](bugs/restored-site-repeats-renamed-file.md). A repeated move brought back a file that had been saved, moved on and deleted. |
+| b0ff253c | 2127, 2128 | wider, previews | Held |
+
+The audit's own mistakes, both mended:
+
+1. In `zip-edit` one node saved first and last, and had not read the version in between. P4 demands the copy that it got.
+2. A node was cut off for 11 s during a save through Samba, which so lost its lock and was refused. P6 gives that case up.
+
+**Runs of engineers are new.** These had 5 to 20 s of faults, and most had only some of the finales, so they are not counted above.
+
+| Build | Seed | Finales | Verdict |
+|---|---|---|---|
+| One without notices or the past | 2001 | `notice`, `ransomware` | Both failed, as they must |
+| 51a61d31 | 2002, 2003 | All | Those two and `swap-files` held. The other five failed, as they must without their rules. |
+| Shortly before b0ff253c | 2124 | The two thefts | What the thief had closed stayed closed. The finale was older than the manual's table, which says so. It now has him open a file up too. |
+| Shortly before f9a680b3 | 2125 | `appends-in-turn`, `same-folder`, `revision` | Held |
+| b0ff253c | 2126 | The two thefts | Held |
+
+**Not audited:** anything after b0ff253c, which includes the changes to fetching, and the three rules against junk under a whole run's faults. No run has over five sites, so none has a feeder.
+
+**Thirty in a row.** A run used 1.7 cores on average, and the 15 kinds took about 68 minutes between them, upkeep the longest with 12. So `tests/audit/streak`, with eight at a time on four cores each,
+should do 30 seeds in about 18 minutes. It has been run only two at a time. Two of any 30 are rarer runs, which cannot hold until *Folder* is mended.
+
+## Thirty seeds in a row
+
+By another auditor who had written none of the code: `tests/audit/streak 3000 30`, with 120 s of faults and disks in memory. Nothing was left out, and no run was repeated.
+Eight ran at a time on 32 cores, beside compilers, at loads of 67 to 229. That took 20 minutes and some 35 GB. The build was for release, without link-time optimisation.
+**At 367fc3fe, 24 of 30 held.** None lost a save's bytes. Between them they put all forty promises to the test.
+
+| Seeds | Kind | Verdict |
+|---|---|---|
+| 3000 | hubs | **P18:** [vessel-waits-for-file-that-offices-have](bugs/vessel-waits-for-file-that-offices-have.md), which is new |
+| 3001 | upkeep | **P20:** nine repeats stayed after a restore. See below. |
+| 3009 | editors | **P4:** a save ended under a backup's name. See below. |
+| 3010, 3025 | rarer | **P13, P20:** *Folder* |
+| 3020 | previews | **P19:** [moved-directory-shows-twice](bugs/moved-directory-shows-twice.md), which is new |
+| 3015, 3016, 3024, 3005 | hubs, upkeep, editors, previews | Held |
+| 3002 to 3004, 3017 to 3019 | engineers, backups, rescues | Held |
+| 3006 to 3008, 3021 to 3023 | wider, usual, sick | Held |
+| 3011 to 3014, 3026 to 3029 | services, network, blackouts, metered | Held |
+
+**Seed 3001.** The primary was restored from a busy backup, with its links up. Its nodes had been superseded, so they delivered what the backup had caught, and were recovered. Six old files came back, and three copies.
+It then logged that announced saves were lost, after which [the manual](../docs/site.md#changes-that-a-backup-has-caught) lets any repeat stay. So it is kin to [restored-site-repeats-renamed-file](bugs/restored-site-repeats-renamed-file.md), but needed no cut.
+One copy was an overwritten secret, with mode 644 in a folder that had since been opened. That was first taken for a leak, wrongly: the other user tried it at every node, and could not read it.
+
+**Seed 3009.** Two offices saved one document within two seconds, each by renaming it to `NAME.previous` first. Bergen's node died after its rename. Oslo's save had returned, and Bergen had never read it.
+It ended whole at every site, but as a conflict copy of `NAME.previous`, with a `change-replace` record, and no file had the document's name.
+The manual's table does send such a move to the new file. The judge looks only under the document's own name and its copies. The mistake is the judge's: `.previous` is no backup's name, so a rename that no save follows is a move.
+One `mv` at a site that is cut off, against one such save at another, gives the same copy and records, at 51a61d31 too.
+A judge that also looks under that name, if another site's failed save had renamed the edit's base, finds all 908 of the record's checks of P4 to hold. Nobody else has read that change, so it is not in, and the run counts as broken.
+
+**Not audited:** what came after 367fc3fe, such as f9246041 and 1045c666 (appends) and 278b8a51 (silent peers). No run has a feeder.

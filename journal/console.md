@@ -24,7 +24,16 @@ first time. Status took 1.2 ms and a history under 2. With a backlog, a director
 
 The first conflict card offered *Keep the copy* without saying whose the copy was.
 
+## Twenty sites
+
+A site knew only its own nodes and disk. Logging those would have cost every vessel bytes all day, and told nothing while the primary is away. So the console asks, by the signed and relayed question
+that `wait` uses, and only while its page is open. The table first had each link's problem in its cell, which took two lines; the words now follow the table, and twenty rows fit in 760 pixels.
+
+The estimate of "8 days" came from one second in which a link had moved 20 bytes. There is now none until a twentieth of the backlog has gone, or 20 s have passed.
+
+Settling a conflict by its id lists them all, so settling many one by one is quadratic. A bulk action lists them once, and checks each id again just before it acts.
+
 ## Limits
 
-The list of conflicts is read whole before its first hundred are shown. A deleted name that is not UTF-8 can be restored only from the command line.
+The list of conflicts is read whole for each page. A deleted name that is not UTF-8 can be restored only from the command line.
 A directory's page also reads the site's backlog, for up to a second, each time that it refreshes. The connections that strangers can hold on the port have been bounded since dbbca4c.

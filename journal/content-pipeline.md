@@ -79,9 +79,34 @@ At 2 Mbit/s (`catch-up --size quick`, one seed†) the time went from 32.5 to 31
 - **The cache did not keep old chunks.** A hint reaches into both neighbours of a chunk. We expected the cache to serve those, but the profile showed each unpacked and
   hashed about twice, at both ends. Now the sender first reads only the chunk in the hint's middle, and the receiver only what the delta copies. Neither hashes it.
 - **A gear at level 3**, for a gigabit. It sent 1.44 times the floor and never ran dry, yet took 2.23 floors: something beyond the makers held it back, probably the one task
-  that unpacks at the receiver. The gear is gone. Blobs as stored should take about 1.85, which has not been timed on a quiet machine.
+  that unpacks at the receiver. It came back [with more of those](#in-port).
 - **Level 1** was the first choice for the easiest gear. On this text level 2 is as quick, and 12% smaller.
 - **The benchmark's cut was too short** at first. The link survived it with the rate of an unshaped one, and lost 30% of what it then sent.
+
+## In port
+
+`--seed 8101 fast-links --links port`, on a quiet 32-core AMD EPYC, with eight cores a node, one node a site and disks in memory. Each is one run.
+Dialling took from 0.1 to 1.0 s, so the seconds after it are given too.
+
+| | Text, floors | After dialling, s | Bytes | Edits, floors | After dialling, s |
+|---|---|---|---|---|---|
+| Each maker's parcels unpacked on their own thread | 1.96 | 7.41 | 1.65 | 2.78 | 2.85 |
+| And a gear at level 3, and new chunks not read back before landing | 1.73 | 6.44 | 1.52 | 2.32 | 2.99 |
+| **And lists asked for 192 MB ahead, not 48, and three batches for each hand** | 1.73 | 6.60 | 1.51 | 2.28 | 2.40 |
+| And no processors spared | 1.87 | 7.12 | 1.52 | 2.32 | 2.69 |
+
+Text now fills the link, so what is left there is its bytes, as the roofline said. Not reading back showed no gain for edits by itself. The deeper queues cost edits some 200 MB at each end.
+
+With `--nodes 3 --people`, and one virtual ext4 disk under all nodes of two such fleets at once:
+
+| | Floors | The link was done after | Saves at p99 against quiet, ms: sender; receiver |
+|---|---|---|---|
+| Text, in port | 3.90 | 2.1 | 69 to 16; 89 to 13 |
+| Edits, in port | 8.62 | 2.1 | 48 to 8; 52 to 9 |
+| The mix, in low orbit | 1.59 | 1.6 | 67 to 13; 99 to 11 |
+
+The mix in port was stopped after 125 s, of which 94 were its set-up. So with three nodes the worst gap is after the link: the followers, or the disk that they share.
+The leader sent them one megabyte at a time and waited for both. It now has four under way. [The story goes on](port.md).
 
 ## Left undone
 

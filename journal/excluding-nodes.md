@@ -49,7 +49,7 @@ Linux [never passes them on](bugs/directory-lock-holds-on-one-node.md), so the g
 
 An open with `O_DIRECTORY`, as for a listing, and any open in a site of one node cost nothing more. Others, such as SQLite's before it syncs a directory, cost one look in `/proc` and no round.
 
-Left over are [other programs' locks](bugs/programs-directory-lock-holds-on-one-node.md), and [a refusal of a free lock](bugs/free-directory-lock-is-refused.md).
+Left over are [other programs' locks](bugs/programs-directory-lock-holds-on-one-node.md). At first [a free lock could be refused](bugs/free-directory-lock-is-refused.md) too.
 `flock` cannot try for an exclusive lock without letting go of a shared one, so a shared stand-in is missing between two system calls of the gate.
 
 ## A second tester

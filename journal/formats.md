@@ -70,6 +70,10 @@ So does joining as a new node, once the log has 500 entries. Only the joining wa
 
 So a release's first start now purges all that the node has applied, before Raft begins, and marks the log (`sitelog/src/upgrade.rs`). Purging once the site is up would be too late, since a site that
 has restarted waits for the very node that is behind. With both programs and dated folders, the node that had been down differed in two runs of two before. Afterwards it was sent a snapshot and agreed, in two of two.
-What a node has logged and not yet applied is still executed by the new program. After a clean stop that is next to nothing, and after a power cut about a second of commands. A log of changed rows would end that too.
+
+That left what a node has logged and not yet applied: after a power cut about a second of commands, and another stretch on each node. A node that finds a voter further on in those
+now copies its rows before it takes part (`sitelog/src/loan.rs`). Having it drop its rows and wait for Raft's snapshot would have needed no new message, but two nodes of three
+would then count as having lost their disks, and the site would wait for `hawser recover`.
+With the real programs, a site of three lost power amid saves and dated folders, three times under 7106f08 and once under ffea39cb. Each time two nodes copied the third, all agreed, and no save was missing.
 
 A link's lanes for the log and for content do not wait for the introduction. So two releases may trade for a moment before they refuse each other. No harm from that was seen.

@@ -85,9 +85,9 @@ where even `hawser fetch` of one file had not returned after 15 s. That has [sin
 Not done: the list does not outlast a restart of its node, a program that reads every file pushes people's out, and blobs that were asked for already keep
 their places, which is up to 64 MiB for each class.
 
-## Passing the log: not built
+## Passing the log: first thoughts
 
-A fresh save still waits for its own entry. At about 55 bytes each, 2 Mbit/s carries some 4,500 a second, so the target of 10 s holds up to about 30,000.
+It has [since been built](previews.md), in another way. A fresh save then still waited for its own entry. At about 55 bytes each, 2 Mbit/s carries some 4,500 a second, so the target of 10 s holds up to about 30,000.
 These options were judged from the code alone. None has been through the simulator.
 
 - **The net change, by `replica/src/transfer`.** It answers from the state at one moment, so a later save waits for all of it, and for the adoption. It also brings

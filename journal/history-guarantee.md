@@ -51,9 +51,24 @@ The rule held wherever the history named the right users. It goes by who ended a
 | Root then deletes her output, and Bob writes 100 MB | Held: he got the room, and only her versions went. A killed node was then removed without `--lose-files`. |
 | She tries `retention 0s` and `node remove` | Refused |
 
-Not tried: real days and weeks, wrong clocks on a full disk, and Samba. Left as it is, from reading:
+Not tried: real days and weeks, wrong clocks on a full disk, and Samba.
 
-- Anybody's writing gives up root's own new versions, which is less than P32 says. An older test demands it.
-- Once any disk of a site has given up history, removing a node that is down asks only about the fully protected versions from before that.
-- A draft that hides another site's change, or has a file that was just given a backup's name, is not sealed early. A removal in one can still pass for
-  another user's. Sealing the second kind was tried, and the simulator showed that the backup became another file.
+## Three gaps that reading found
+
+**Anybody's writing gave up root's own new versions**, because an older test demands that root's oldest go, and its newest stay, when root makes a disk tight.
+
+| Option | Outcome |
+|---|---|
+| Treat root as any user | Rejected on paper: a user gives up what she has just replaced, which that test wants kept |
+| No protection while root is among those who save | Rejected on paper: one line in a log of root's would give Carol all of it |
+| Root's are its own, and what it replaces on a tight disk is made up for with its oldest | Chosen (`history/filler-erases-roots-new-version`). A step takes at least a quarter of root's new versions, however little root replaced |
+
+That older test then failed once on starved processors. By reading, the save that made the disk tight can be sealed before the node next looks, and one slow round earned a rest fifty times as long.
+So root's saves since the last look count too, if they come to half of the room that there was then, and a small store's rest is bounded.
+
+**A removal could pass for another user's** in a draft that cannot be sealed early: one that hides another site's change, or has a file that was just given a backup's name.
+Sealing the second kind was tried, and the simulator showed that the backup became another file. Now a slot notes who removed it, and the draft is sealed when it always was,
+but as several entries: the same operations in the same order, each delete in its own user's.
+
+**Once a disk had given up history**, removing a node that was down asked only about the fully protected versions from before. The site log had noted only when that was.
+It now has the disk's whole horizon, with the rule as it stood, so the same function says what was given up (`history/removal-after-full-disk-drops-history`). The last 64 are kept.

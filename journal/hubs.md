@@ -30,6 +30,22 @@ held up a chain.
 - **An office that had only sent was taken to receive at 20 Mbit/s**, so nobody was three times faster than a vessel with 15 up.
 - **Time spent backed up was counted when each wait ended**, and only for the log and content lanes. A near vessel whose saves went express was not measured in 40 s.
 
+## Whose link is it?
+
+The test of a near vessel with a narrow uplink still failed with three to five fleets on two loaded cores: 4 runs of 16, of which two ran out of time. In one of the others, the vessel had known its limit for a minute.
+Then its hub took itself for slow for a moment, and the vessel dropped the limit at once, since a limit was cleared whenever its witness was slow, however much later.
+
+| Change | Because |
+|---|---|
+| A *suspicion* and a *limit* are kept apart. The witness is heard once, after 10 s | The above. A later, lower suspicion that is dropped now leaves the limit as it was |
+| A suspicion is no lower than the best of the last 6 s | Stalls were measured as 0 to 80 kbit/s, and any trickle then did twice as well |
+| A flow under half of the opposite one does not count as backed up | Offices took the asks that waited for a choked vessel's acknowledgements for their limit: 26 to 200 kbit/s |
+| A limit that is disproved takes an equal one in the other direction with it | A ward sends too little to clear its uplink when it comes into port |
+| Limits come back if a link that seemed far is near again within a minute | With the rest in place, 1 run of 46 failed, at a load near 400: the vessel forgot a limit that it had had for 100 s. We infer that all its round trips had passed 400 ms, as the offices' did at the start of that run |
+
+The best of the last 20 s would calm starved offices more, but 6 of 800 seeded fleets then ended with a vessel relaying, against none: a site that has become slow passed for an office for longer than its
+partners' 10 s, and so gave each of them a limit. Ignoring what a starved node measures was not built, since the vessel would then never be found out. Offices that get under a twentieth of a core still change roles often.
+
 ## Figures
 
 Single runs of `hawser-bench --seed 1 fleet --files 4000 --operations 12000`, lightly optimised, on a loaded machine. The floor is 32 s, so the ratios are harsh.

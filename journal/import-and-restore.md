@@ -65,5 +65,5 @@ Two dates were wrong, with status 0:
   So a draft that changes names in a folder which its site has dated meanwhile is followed by that date again. New files are sealed first, as before, so a bulk copy pays nothing.
 - **After an interrupted restore** of 10,000 things, 41 folders had today's date: a run dated only those that it had made. It now dates each that stands for a deleted one and holds nothing else.
 
-Left as it is: a second import says nothing of an attribute that the source has lost since the first, and a bzip2 stream with a damaged first block may be called "not a tar archive".
+Left as it is: a bzip2 stream with a damaged first block may be called "not a tar archive".
 The compression libraries are under MIT, Apache 2.0, Zlib, 0BSD and bzip2's licence.

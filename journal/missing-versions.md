@@ -52,12 +52,12 @@ On real fleets of three sites, with four versions made missing by a reset in mid
 | A lone node starts on an empty `content` volume with unsent saves, and later on the right one | Missing, and then back at the first `wait` |
 | Dismiss the records, reclaim, reset one site, restore the primary from before its log, and serve the old disk | All came back |
 | Only a site behind a cut has the bytes. The author is retired, the stand-ins are deleted, and that site sends a bundle. | All came back |
-| Sectors go bad in a save that only the primary has | **[Other sites' waits do not return](bugs/damaged-save-at-primary-blocks-waits.md)**, as at 7106f08. Open. |
+| Sectors go bad in a save that only the primary has | **[Other sites' waits do not return](bugs/damaged-save-at-primary-blocks-waits.md)**, as at 7106f08. Mended since. |
 | A bundle comes after its vessel has been retired | **[Refused whole](bugs/retired-sites-bundle-brings-no-missing-save.md)**, though the record promised otherwise |
 | Read at once after a restore in place and a `wait` | **[`EIO`](bugs/wait-after-restore-in-place-returns-early.md)** |
 | Retire a lost vessel whose history other sites hold | **[Refused](bugs/retiring-is-refused-with-nothing-to-lose.md)** |
 | New seeds of the simulator | Seed 50213: a rebuilt primary got no event to look for a stand-in that it had lost, since only an old version's row changed. Mended. |
-| The same, about 3,000 in all | Three more fail, with no missing version and no loss. In 51162 and 1051368 [a backup became another file](bugs/another-users-move-makes-backup-another-file.md), which is mended. 1051011 is [a known issue](bugs/one-site-makes-needless-copy.md). |
+| The same, about 3,000 in all | Three more fail, with no missing version and no loss. In 51162 and 1051368 [a backup became another file](bugs/another-users-move-makes-backup-another-file.md), which is mended. In 1051011 [the check was wrong](bugs/one-site-makes-needless-copy.md). |
 
 Nothing of the vote was left to delete, but the arms that apply old operations. Two candidates stay. Without the search after a lone node's start, an unsent save on a lost volume would hold up
 the fleet until somebody read it. The 40 s that a new gateway leaves to twins only delay a record. Keeping twins in the site's rows would replace them, with more code.

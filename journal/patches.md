@@ -18,9 +18,22 @@ so the sender makes the first the base of the second; without that, three revisi
 **The link's slack buys compression.** The sender reckons what it has given the link to carry. A trial at the usual level shows whether the patch gains, and
 its time shows what a hard level would take on this machine as it is loaded now. Whatever an idle link could have carried goes plain.
 
+## Large files
+
+At first one thread made a whole patch before it was offered. A zip of 1.08 GB had none after ten minutes, while its link stood idle.
+
+| Option | Why, or why not |
+|---|---|
+| Offer one patch segment by segment | Still one thread at each end, at 7 MB/s, and a restart begins again. Not built |
+| Slices that are files of their own, joined at the end | A slice that goes plain costs two chunks at its edges, and loses the hints. Not built |
+| **Slices that make chunks** | The file's own assembly holds their ranges back, and later finds the chunks. So any slice can fail or go plain, and nothing is joined. It costs the lists, 0.06% of the file |
+
+A slice may begin inside a deflate stream, given the 32 KB before it. Its patch carries those for the base, so the receiver needs no survey of its own, and the two need
+not agree on one. That and the block in which a slice ends cost about 30 KB a slice. Sampled hashes of the text find each slice's part of the base, also if members have moved.
+
 ## Levels
 
-Ten real edits of each format. The size is against the floor, and the speed is of the expanded form, in MB/s of one thread's processor time.
+The hard level is now [our own](squeezing.md). These were the first. Ten real edits of each format. The size is against the floor, and the speed is of the expanded form, in MB/s of one thread's processor time.
 
 | zstd, with a long window | SolidWorks | Speed | Revit | Speed | xlsx | Speed |
 |---|---|---|---|---|---|---|
@@ -41,9 +54,17 @@ Ten real edits of each format. The size is against the floor, and the speed is o
 - **A second base,** the file before in the backlog, as the floor has by being solid: 2% for SolidWorks, 4% for DWG, 1% for xlsx. All earlier files together gave 7% for SolidWorks.
   It would tie every patch to an order, so that no other site could use it.
 - **Remaking a patch after a restart** gave another level, and so other blobs: 3.6 MB crossed for a patch of 1.8. A wish now repeats the level. If both ends restart, nobody remembers it.
-- **Preparing ashore for a vessel that is away** was not built. Some vessel always is, each has other bases, and the office would compress every save several times over.
+- **Trusting one reading of the link's rate.** At 20 Mbit/s the pacer said 34 for a moment, and all 145 waiting files went plain: 0.93 floors of bytes, against 0.52. Now only a short
+  backlog is judged so, and a rate that is still climbing counts half.
+- **Giving a large file's end only to an empty queue** left the link about a third idle, since its lists take two round trips first. It is now given three seconds ahead.
+- **Half the sender's memory was the allocators'.** mimalloc keeps what is freed for four seconds. With both returning blocks at once, a peak of 739 MB became 396. They now do for those of over 2 MB.
 
-## Results
+## Preparing ashore
+
+The primary or hub notes the last commit at which a slow site's link answered, and reads the log from there for the versions that it replaced. We had feared
+compressing every save several times over. So a file waits until it has been calm for a twentieth of the absence, sites with the same base share a patch, and a quarter of the threads do it.
+
+## Results with zstd
 
 `hawser-bench --seed 1 drawings --megabytes 20 REPOSITORY...`, at 2 Mbit/s, 600 ms and 1% loss, on twelve public repositories. Wire bytes are both ways, with headers, against the floor.
 
@@ -66,12 +87,47 @@ All four together are 99 saves of 51 MB, with a floor of 28.9 MB. These are on d
 
 So on the slow link, preparing gains no bytes (0.49 over the four formats): the link is busy for long enough. At 20 Mbit/s four shared cores did not keep up.
 
+## Results with context mixing
+
+`drawings --megabytes 20 --only together --from-shore`, so with nothing prepared, in turn with 7106f08. Both sites shared four cores with other runs, at a load of 85 to 140.
+The twelve repositories are not quite those above, so neither is the sample.
+
+| 2 Mbit/s, seeds 1, 2 and 3 | Floor, s | Wire, floors | Time, floors | Sender's memory, MB |
+|---|---|---|---|---|
+| 7106f08 | 117, 121, 116 | 1.22, 1.14, 1.22 | 1.24, 1.16, 1.24 | 244, 244, 232 |
+| **Files in the order of asking** | | 0.30, 0.36, 0.45 | 0.35, 0.42, 0.53 | 479, 587, 516 |
+| Large files put off until there is slack for them | | 0.32, 0.35, 0.44 | 0.37, 0.40, 0.51 | 520, 553, 526 |
+| Six repositories kept aside, in the order of asking | 75 | 0.33 | 0.44 | 427 |
+
+Putting large files off gained nothing beyond the noise, and is gone. The commit "Deepen the receiver's pipeline, and compress long files once there is slack" has it.
+
+| Wire, floors, seed 1 | Floor, s | Prepared ashore | rsync | Syncthing 2 |
+|---|---|---|---|---|
+| SolidWorks | 60 | 0.33 | 1.16 | 1.40 |
+| Revit | 29 | 0.54 | 1.46 | 2.01 |
+| Office | 22 | 0.32 | 1.20 | 1.73 |
+| DWG | 4 | 0.45 | 2.12 | 2.62 |
+
+At 20 Mbit/s and 150 ms, all 174 MB that the repositories have (a floor of 35 s) took 0.74 floors, with 0.52 on the wire, on the same four cores.
+
+| `drawings --new`, one run | Mbit/s | Floor, s | Wire | Time |
+|---|---|---|---|---|
+| Two XYZ surveys | 0.1 | 72 | 0.43 | 0.59 |
+| 21 LAS files | 0.5 | 103 | 0.55 | 0.61 |
+| 42 JPEG files | 0.5 | 100 | 0.87 | 0.95 |
+
+`drawings --only archive --megabytes 2700 --from-shore` edits a gzip of 1.04 GB throughout. Bytes flowed 5 s after the link's return, and it was across in 384 s, where plain blobs
+need 4,156. That was at a load of about 200, and the sender peaked at 815 MB, before the change to the allocators.
+After it, one of 192 MB took 54 s and 459 MB, with the link about nine tenths full.
+
 ## Left open
 
-- Half a floor is met in bytes, and not in time. About 7 s go on the link's return and the round trips at either end, and headers and losses are in the rest.
-- Nothing was timed on a quiet machine, on eight cores, or on a fast link against 7106f08.
-- One patch is made by one thread, and is offered only when it is whole. A zip of 1.08 GB, with an edit throughout a member of 500 MB, kept the sender under 550 MB of memory,
-  but had no patch after ten minutes and five of processor time. Its plain blobs would take about 18 minutes. Offering it segment by segment would keep the link busy.
+- Nothing was timed on a quiet machine, or on eight cores. We have too few real files for a floor of 100 s at 20 Mbit/s, or for any format alone.
+- A sender whose disk is tight gives up old versions, and with them its bases.
+- New soundings meet 0.55 in bytes, and not in time, on backlogs this short.
+- A Revit or DWG file of up to 256 MiB is still one slice, made by one thread, since its container must be put in order first.
+- The end of a large file goes plain even where that gains little time. On a metered link, waiting would be cheaper.
+- An office that restarts, or changes its leader, forgets who is away, and makes their patches on demand.
 - A new link's rate is a guess. So a large file that is alone may be patched on a fast link with a round trip of over 15 ms, where plain blobs would have been quicker.
 - The test of resuming failed in two runs of five, with the file sent plain after a restart. It has held since two changes: a wish that names a level is not
   refused for the link's rate, and every new job gets its wish before its source. We did not find out which it was.

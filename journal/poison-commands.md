@@ -31,6 +31,8 @@ starts again at each stored row that the command has not read before. There are 
 
 ## Agreeing
 
+This vote was taken out when [the log came to carry rows](rows-in-the-log.md#bad-commands).
+
 One node's failure proves nothing, since its rows may be damaged. The verdict cannot go through the log, because the log is stuck at that very command. So
 the nodes ask each other. If any has executed it, the node that failed makes its rows again. If a majority have failed, all skip it.
 

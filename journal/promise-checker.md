@@ -340,3 +340,22 @@ We ran those seeds again on four saturated cores each, meaning to save machines.
 | `BundlesDeliver` | 20 | Not traced, and not seen again |
 
 The short seeds of `make test` passed on 25 machines of 25 at the same commit, so they are no substitute for a campaign.
+
+## A part of a campaign, on six shared cores
+
+A whole one needs about 40 core-hours for the checker and 11 for the simulator. These parts ran at loads of 100 to 260 on 32 cores. **They failed.**
+The simulator was a release build, without debug assertions.
+
+| Build | Seeds | Failed |
+|---|---|---|
+| One from before link rules, taken for 51a61d31 by mistake | 4,000 of the simulator, from 2700000000 | None |
+| 1e5e3b75 | 5,000 of the simulator, from 2720000000 | 2 |
+| 51a61d31 | 2 of the checker, from 2710000000 | Both |
+
+| Seed | Breaks | Cause |
+|---|---|---|
+| 2720000448 | `NoLostSave` | The product: [restored-site-drops-file-that-moved-back](bugs/restored-site-drops-file-that-moved-back.md) |
+| 2720002816 | `Convergence` | The product. A restored site kept showing an empty file that the primary lacked. Its history fails at 51a61d31 too, and holds at f5c2d780. |
+| 2710000000 | `NoLostSave`, `FreshReads` | The product. A backup had caught a database in WAL mode with 21 rows. After the restore that version took the name everywhere, and the one with 42 was a copy. Some thirty scripted runs gave only a needless copy. A reader that stayed open until the link was back gave the swap every time. The seed had no such reader, so its own way is not proven: f5c2d780 closes the likely one. |
+| 2710000000 | `NoRefusal` | The product, but not reproduced. The rename of a directory gave `ESTALE`, 1.7 s after a link came back with other sites' changes to that name. Either it lost two races running, which the manual admits and the checker does not, or it is [the bug with loans](bugs/racing-moves-confuse-the-kernel.md) that was mended since. |
+| Both of the checker's | `NoWaiting` | Very likely the machine. The eight waits that were printed, of eleven, were SQLite's, of 10 to 17 s. The median save took 0.3 to 1.5 s then, at all four sites alike. |

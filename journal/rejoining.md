@@ -33,7 +33,12 @@ new files, in one command. No seed reaches that, since a simulated site has one 
 
 At first that lost the site's moves and deletes. They can be read off the two states: an arrival that the fleet has no entry for is our move, and a version that we had an entry for, and no longer have,
 we have deleted, even if its tombstone is forgotten (`tree/src/local/rearrange.rs`). Attributes carry no timestamp, and the common state is gone, so nothing tells which side changed them.
-Taking the narrower of the two would undo the fleet's own later changes, which is the commoner case. They are still lost.
+Taking the narrower of the two would undo the fleet's own later changes, which is the commoner case.
+
+So each site now notes, for each field of an object, the entry that last changed it (`tree/src/shown/edited_attrs.rs`), and repeats the fields whose entry the fleet lacks. A timestamp in the replicated
+object was the other option. It would have reached sites that adopt a state too, but changes the signed hash, and so what an old operation means. The note costs a read and a write for each
+`chmod`, and is not kept for times. Repeating a change that *opens* something is the danger: the fleet still has the version that the site had saved over first. So closing comes before the saves and moves,
+opening after the deletes, and replaced versions are closed in between. Changes of members were never gone, since the charter keeps them. Only a site that the fleet has given its authority can log them again.
 
 A second reader tried that with moves that depend on each other: a swap, a parent put into its child, a name that is used again, and a folder emptied and removed.
 Those held. Three things did not. A move within a private project counted as one into it, so where it closed a loop with the fleet's move, both folders went to quarantine.
@@ -154,3 +159,8 @@ These are limits:
 - A bundle cannot carry a state.
 - A slice adopts one file with all its old versions, and redoes its whole queue, however long those are.
 - One question is under way at a time, so a round trip carries at most 256 KiB.
+
+## Taking repeats back, tried by somebody else
+
+A backup caught eighteen open files, new and old, and the site was restored while cut off. Before it heard, a user appended to the repeats, saved over them, renamed, copied and closed them to others,
+and kept two open across the reunion. Each of those saves was kept, the untouched repeats [were taken back](bugs/restored-site-leaves-needless-copy.md), the trees agreed, and `hawser wait` returned.

@@ -65,7 +65,7 @@ this way: a node needs half as long as it was away, if its applier had been busy
 
 ## Rows in the log, instead of commands
 
-Not built. On a follower under the same 200 savers:
+[Built later](rows-in-the-log.md), when the throttle above was taken out. On a follower under the same 200 savers:
 
 - Executing is 79% of the node's samples, and committing the rows 7.5%. So a node that only applied rows would catch up **about ten times as fast**, and need nobody to slow down.
 - In 3 s it wrote 2.9 MB to the store's journal and 0.48 MB to the site log. So such a log would be **about six times as large**, with the store's own framing, and without files' bytes.

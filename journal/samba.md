@@ -67,3 +67,11 @@ Two sites' `hull.dwl` clash, and the loser's program later deletes the *name*: t
 
 The first program to close takes the other's mark away. I also removed a lock file that had become a copy when Samba closed it,
 believing that delete-on-close skips a name that has become another's. A trial showed that it deletes by name regardless, so that code is gone.
+
+## A race between smbtorture's cases
+
+On a loaded machine `smb2.read.position` once got `NT_STATUS_DELETE_PENDING`. The case before it hangs up with its file open. That `smbd` sets the file's times
+before it gives up its share mode, and meanwhile the next case, some 70 ms later, deletes the file and makes it again. Setting the times takes 1 to 5 ms with disks in memory, and longer under load.
+
+Loans and riders were suspected, wrongly. With that call delayed in `smbd` (`strace -f -e inject=utimensat:delay_enter=1s`), the same three cases fail on ext4, on ffea39cb and on this build.
+So `scripts/compare-samba` runs each case alone, and waits until Samba has closed its files. With the same delay none fails. A group's cases still inherit each other's files, and a file that stays open for a minute is an error.

@@ -290,10 +290,22 @@ Seeds 2100000798 and 8829003249 failed in other runs, and were the checks' ([tes
 [a lost lock on a name](bugs/merge-gives-locked-name-to-changed-file.md), [an overwritten save](bugs/old-handle-overwrites-finished-successor.md), [an early `committed`](bugs/restored-primary-forgets-older-fallback.md),
 and most of what is open. Many failures were repeats, and those were sorted by their first lines alone.
 
+## After restored sites began to take their repeats back
+
+Of 3,400 seeds with backups, restores and early sealing patched in as every sixth fault, four failed. Of 4,500 plain new ones, two did. All failed before those changes too. One was the check's mistake, below.
+
+| History | Cause | Remedy |
+|---|---|---|
+| 7000742 | A state transfer landed an empty version only if it was the newest, so one that stood in for a missing version never showed | It lands the older ones too |
+| 7001439 | A repeat was deleted while the file that had taken its bytes was incoming | It waits, as a draft does |
+| 1099700000320 | An original was absorbed because its adopted twin had been moved, and its author had neither | A plain move is repeated on it |
+| 1099710000414, 661 | Bytes were reused only from entries with several operations, and a draft's part can be a lone delete | Every delete counts |
+| `a-deposed-primarys-two-words-…` | A deposed primary's words on two versions came in one batch. Taking back the second left no fallback, as the first did not show yet, so the heir never fetched that. Mending it in the later survey did nothing | The primary announces the older version that it holds in any case |
+
 ## Open
 
 - **A million seeds have not been run**, and a hundred thousand have not passed on one build. Of the last 93,750, on nine builds, 8 failed, and two of those still do. So a campaign must be expected to fail.
-- The histories that still fail are in `crates/sim/tests/open/`. The scripts in `tests/defects/simulated/` replay them, as the README's [known issues](../docs/known-issues.md).
+- `NoHalfWritten` knows a state by its bytes and time. Two sites' first calls can make empty files at the same time, and it then takes one for the other. One history did, with many restores patched in.
 - Seeds 5761911, 5250035, 4025431, 4025947, 924051 and 4221983 failed once and pass now. Nobody kept their histories, and a seed's steps change with the code, so that proves nothing.
 - By reading only: if an heir opens its epoch while it holds a reviving move as tentative, the move and its correction may be committed in different batches. 5,500 random histories aimed at that found nothing.
 - The limit of two minutes is on the wall clock. One history of seed 5004534, with 15 sites and very many forks of one file, takes 48 s of a core, and passed the limit on a busy machine.

@@ -224,7 +224,7 @@ Read by somebody who had written none of these changes. Those of the two section
 
 ## From 8143a38 on, and what the readers before had left
 
-Read by somebody who had written none of these changes. Nothing was compiled or planted for it. **The next reader begins at d6e5cd6.**
+Read by somebody who had written none of these changes. Nothing was compiled or planted for it.
 
 | Change | Verdict |
 |---|---|
@@ -246,3 +246,202 @@ Read by somebody who had written none of these changes. Nothing was compiled or 
 | Saves just before link-up (9c43ae0), and nodes of another release (1100922) | Stricter. They only add tests. |
 
 The final `converge` that 5e48dd8 took from the test of fresh saves is back, and passes.
+
+## From d6e5cd6 to ffea39c, and six that had been passed over
+
+Read by somebody who had written none of these changes.
+
+| Change | Verdict |
+|---|---|
+| f1063314 | No test has changed. P4, P33 and P38 are wider. P1 gains a sentence on saves whose bytes no site has, which adds a duty where those were given up. |
+| 95efe206 | Stricter. It adds a fleet test and a simulator test. The latter has its control, three entries that are no backlog. |
+| 529c972c | Stricter. It adds a script, and a test that counts rows and compares the whole listing's change times. |
+| 32aa6ff0 | Stricter. Its tests and scripts are new, and the audit's blackouts are a further run. |
+| 8cda9508 | Stricter. `stopping-before-retiring-loses-history.sh` and `tests/recipes` equal those of 7106f08 again. The new `stopping-without-a-wait-loses-history.sh` does not demand the refusal that its story names, only that the drawing survives, which is the promise. |
+| 2cfa45b4 | As strict. One script gains an unmount at its end, and one is new. |
+| db188143 | Stricter. The link is unshaped only after the last assertion about order. |
+| 7465ac0b | Stricter. It adds a test and its control. They fake the upgrade by removing a mark, so no older program runs there. |
+| 01792823 | No test has changed, **and it brings none.** The limit at which changes are refused is still 2 MiB. |
+| 1f05fc6a, 90b46f89, 5f55a276, e219c7c8, ffea39cb | Documents only |
+
+What the section before found lost has been put back, by this reader, so that is for the next to judge.
+
+| Lost in | Now |
+|---|---|
+| b33914cf | `restore` must exit with 0 again. |
+| eac58aaa | Nine flips again. One pack of that store is too short for nine in distinct chunks, so they are in three. |
+| 9550b32a | A `wipe` waits only for the cuts that part its own site from the name server. All others overlap it again. |
+| cd23efe2 | The script now demands P12 of the other nodes: a save returns while the node is frozen, and they never stand still for the audit's 20 s. A remedy can no longer pass by stopping the clock. **It still does not bound the woken node's own wait in seconds.** That depends on the machine, is a known issue, and is the audit's to judge. |
+
+## From ffea39c on
+
+Read by somebody who had written none of these changes. Every hunk that alters an existing test, script, check or rule was listed, with the names of all Rust tests before and after.
+Commits that only add tests have no row. Nothing was compiled or planted for it. **The next reader begins at 901304eb.**
+
+| Change | Verdict |
+|---|---|
+| 3117cb77 | Stricter. The schema's snapshots grow, and six exceptions go. The lines that they lose are of types between gateways, or between a node and its gate. |
+| 38ccab47, c16f04da, and the exceptions in c9df1552 and 45d53f82 | Accepted. Six of the seven types only pass between peers, which refuse another release. `sitelog::Record` is stored, and the kept data is its test. |
+| 626bb2fb | Stricter: a known failure must now hold. Each script gets its own copy of `flock`, so none has gates of several fleets watching one program. |
+| c3f780d4 | Stricter: a known failure must now hold. |
+| 82716dc5, b83efb4f, f93c981b, f4288b07 | As strict. The tests of patches follow new types, with the same bounds. `Hard` replaces `Hardest`, which is gone. |
+| 30ea294b | Stricter in all four places, as the section before says. The audit's judge is unchanged, and its new locks are taken in one order. |
+| d5b4498c | Stricter. The helper also compares owners, and lands what is wanted first. No expectation changes. |
+| 1a10b472 | Stricter. The test had expected a loss: an open folder with a closed file. It now demands the modes that the user set, under which the file is as private. |
+| 4635a61e, 0ae1c35d, 0b00d7f8 | As strict. Only fields and signatures change. |
+| 252a1906 | **Less strict, with cause.** The simulator allows a copy if the name's holder descends from another site's version of another file than the one that the program read. P4 demands that copy, so the check was wrong. As with any stale editor, the rest of that history then counts as concurrent. The seed is kept. |
+| af3440d2, ad90fee7 | As strict. The test of `OtherReleases` moves to `releases.rs`. The audit's run of upgrades is a further one, and changes no other seed's choices. `round` leaves it out. |
+| accc432c | As strict. A loop becomes a function. `rm -f` is for data of format 2, which lacks that file. |
+| cd09f5a6 | As strict. `expect` went with its code. Each row is now compared on several threads, and again afterwards. |
+| c4aa5ef3 | Stricter by one case. The `clear` is needed for the overtaken read to happen at all. |
+| 4841d661 | Accepted. The checker allows the new alarm `node-down` only where it allows `behind`: while a fault has disabled a node. |
+| 5781f56f | Accepted, as a trade. Half of the checker's large documents are gzip files, whose bytes are all still hashed. An edit rewrites those whole, so **edits of a few ranges in a large file are half as frequent.** |
+| c9df1552 | Accepted. The two tests of `laggards.rs` go with the slowing that they tested, and `paused-node-stays-behind-on-busy-site.sh` still demands its purpose. The ledger's `executed` counts outcomes too, so each `== 0` demands as much. The upgrade tests now rewrite the log in the old form, where they removed a mark, which is stricter. |
+| 49301b43 | As strict. Refused calls no longer fill the log, so accepted ones do. It still demands that the log's start is purged. |
+| c586de9d | As strict for all earlier seeds, which have no previews. **In the new seeds, a site that shows a preview is not compared with the reference,** and is believed about what it has landed. It is compared once its log has caught up. |
+| 45d53f82 | As strict. The test of a sweep in turns moves, with the same 128 bytes of marks and the same assertions. |
+| ae0ce0d6, 54769b87 | Accepted. A new script gets a disk of its own, of 3 GiB, since the manual promises whole packs only with room to spare. No assertion changes. |
+| 1e27400b | Stricter. The audit gains `shift`, with a planted case. Wider seeds have more clients than before. |
+| 0692395c | Stricter. The data of format 2 is made again, with drafts and an open file besides. |
+| 59d0d70b, b40ba7e6 | **Slightly less strict,** in a test that was under an hour old. The made-up release's new operation is a value that today's program would misread, and no longer a variant that it cannot decode. So no test has an old site meet an entry that it cannot decode. |
+| c9f5520a | As strict. Two tests of threads that stand by go with that code, which was newer than ffea39c. |
+| 68ce82c8 | Stricter. It waits until reads do pass the gate, where it held without that. Its `assert` of the flag goes, which could only make it untried. |
+| 06e585a7, 41094a6d | Stricter: a new range of seeds, and one more wait in a script. |
+| ef5e5b07, 68d7a524, 1c12b088, f0736b05, f14c3073, 22a7138a, bb64b897 | They only add to lists and imports. Four new scripts are not linted. |
+| 1d8bd878, c4005273 | Benchmarks only |
+| 2820dd28 | Accepted. The checker's rule, as the promises state it, lets one copy pass for each file that a busy backup caught, and it took three logs for one. A site may now have three such copies, but each needs its own log's cause, which is stricter. Its test has both guilty cases. |
+| 4b995b0a | By this reader, so it is for the next to judge. The audit gains runs of previews and of rescues. |
+| be49e4ef | By this reader. A new script is a known failure, and fails at ffea39c too. |
+| 76d8a95f, 64955da5 | Stricter: more cases, beside the old ones. |
+| ee6585b8 | As strict. A lab of over 24 machines delivers its packets on several threads. |
+| ceaaa561 | As strict. The test's first wait follows the manual's new rule: exactly two links, and every site within reach. Its bound on bytes and its later steps are the same. It no longer begins with every link open. |
+| 89795a5c | Accepted. Each case of `smbtorture` runs alone, on both file systems, and the comparison is unchanged. A file that stays open is a new error. The limit of 900 s is now for a case, and a close that is slow by under a minute no longer shows. |
+| c1488a11, 152ebf5e | Stricter. A new script was a known failure, and now must hold. |
+| 9e7dbddf, 61e16f96 | As strict together. The test of withholding gets another story, and keeps its assertions. Its old story returns in a new test, which demands that the folder never opens. |
+| 04e426e3, ac7c8623 | They only add tests and imports. |
+
+4b995b0a and be49e4ef: as strict, by a reading of the lines that they change. The first only adds kinds of audit run. The second adds an expected failure with a new script.
+
+c1d725d4: accepted by an independent reading, and slightly narrower. The simulator previews a draft's entries together, by the product's own rule, and so no longer tries them singly.
+
+## From 4847194c on
+
+By a reader who had written none of the product. No test that existed at 4847194c was removed, and none became an expected failure.
+
+| Commit | Verdict |
+|---|---|
+| 45c80589 | Stricter. It adds one story to the simulator, and changes no other. |
+| 4eb0a321 | **Less strict, partly without cause, and that part is put back.** `metered-link.sh`, which was under an hour old, lets a ledger's part be from half to four times what was saved. That is accepted: the manual calls the parts estimates, and nothing may still be counted the other way. But the vessel went from three nodes to one, so nothing showed that a ledger or a rule outlasts the gateway. The script now kills an office's gateway, and demands both. |
+| 6220fe34 | Accepted. After a refused rewrite the old version may take until the file's release to show again, which follows `close` by itself. It is now compared after each of three refusals. |
+| 965ce3cc | Accepted. Samba's test client lets pass only "not found" in `allinfo`'s lines about an earlier time. Those lines are new, with Previous Versions. |
+| 0a7d46cd, bdf661e1 | Stricter together: a known failure must now hold, with the same threads and the same 15 s. Its precondition counts refused reads, since the fix refuses them. **That refusal breaks P6,** and the promises now say so. |
+| e1e7d73a | As strict. The estimate's test of overflow takes 21 readings, as an estimate now does, and gains a case. The stranger tries `jobs`, which replaces `restores`, and three more paths. |
+| babe4917 | Accepted. Its three exceptions to the schema are the console's JSON, in which all that 7106f08 documented stays. The NFS client's `save` had no caller yet. |
+| d860eb81 | Stricter, by two more alerts. The simulator's fleets now begin at level 3. Of what it runs, only the acceptance of rules depends on that. |
+| b5aa69dd | As strict. It demands that a field be absent, where it demanded an empty one. The rest is for the linter. |
+| 557a1c50 | As strict. A dry run now names a new folder for all within it, and the count of 14 stays. |
+| a7fa3be3 | Stricter. It puts back what 59d0d70b had lost: an entry that today's program cannot decode. |
+| f022e851, e336c2fa, 65dcb22e, 6b88f226, 6349de9c | Stricter: more assertions, beside the old ones. In the last, the story says 3 rounds and 1, and the bounds are 3.2 and 1.5. |
+| 0ed59266, 8b2431fb | As strict. A helper and an import move. |
+| e9be21cd | Accepted. It removes a measurement that asserted nothing, with the trial that it measured. |
+| 9ac8a7b3, d020cdac, 09d19407, 3b3ebbc8 | They only add tests, and lines to lists. The last has an ignored test, which is a measurement. |
+| b2e97e52 | Accepted. A test of the same hour now declares its snapshot dear, since only then is more log kept. Its assertions are the same. |
+| 0f91cdf0, 7914f9ec, a5a095b7, b9747f64, fb722402, ef877546 | Benchmarks only. The first three favour Syncthing. |
+| fa6a65d9 | **Slightly less strict, with cause.** The reference no longer counts as here the bytes of a version that a preview has overtaken, since a site may reclaim those. It is only for a version that is not shown, of a file with previews. What is shown must still keep its bytes. |
+| dae613bb, 0b40fae6 | Stricter. The audit of previews must see some, and a known failure must now hold. |
+| ef4f29a3 | Two new scripts are known failures, so no test that held is lost. **One breaks P2.** The other breaks P20, which is now marked so. |
+| 5f09227f | As strict. Ganesha's setup moves to `lib.sh`. |
+| febc73a9, 1388ce27 | Stricter: one more request, and a read by root before the others try. |
+| b7121209, 7e0faa79, a51b6500 | They only add tests, or reword a note. |
+| fa4e72fe, c477731c | By this reader, so they are for the next to judge. The first is the repair of `metered-link.sh`. The second adds metered runs, and gives runs of hubs old disks and `shift`, which changes those seeds' choices. |
+| 46a46648 | Accepted. Two tests go with the topping up that they tested, which was newer than 4847194c. |
+| 0ad665d3, 8480559c | One more test, and a benchmark's message. This reading ends at 0009e811. |
+
+fa4e72fe and c477731c: as strict or stricter, by a reading of what they remove. The one new excuse is for a new request, a guarded open that is told that its file is in use.
+
+## From 0009e811 to de8786ba
+
+By a reader who had written none of it. The nine histories that these commits add to those that must hold were replayed at de8786ba, and hold.
+
+| Commit | Verdict |
+|---|---|
+| 766b4a2c, `called.rs` | As strict. An inode that shows after an unlink was not unlinked. The check demanded that a save to it fail, and now that it succeed. The new history fails at 8fcc5503, with no preview in it. |
+| 766b4a2c, `saves.rs` | **Slightly less strict, with cause.** See below. |
+| 637824e4 | Stricter. An open history must now hold. |
+| ec1d2469 | Stricter. A known failure and five histories must now hold. The name that takes its place in `known-failures` is a new script, so no test that held is lost. **It breaks P1,** which stays marked. |
+| 1f88defe, de8786ba | Stricter. The schema's snapshots grow, and all ten exceptions go. The lines that they lose are of just those ten types, which were accepted above. |
+
+**The exemption is right.** In the trace of seed 1099515021536 an unlink puts v35 in a copy, which is another object, and v56 overwrites only that. The original was deleted while another site moved it,
+so by `conflicts.md` it stays, with a `move-delete` record. Without the `Load` no copy is made, and the old checker accepts the same four contents.
+
+**It is narrow, but could be narrower.** It needs an unlink that copied those very bytes, and a `move-delete` record on each file that shows them. It does not demand that the copy was the one overwritten, and it never expires.
+That costs little, since `superseded.rs` is unchanged: it follows versions, and still fails an overwritten original that shows.
+
+**That copy comes sooner than the manual says.** Its table gives a delete a copy only once the program fills the name again. Here the delete of a conflict copy put it back at once, under the same name.
+That needs no preview. Move an original away and make a new file under its name; load the copy; let another site then edit it; and delete it unread.
+By the code it is the rule of 43eecfc2 for an edit that has followed a move, which is older than 7106f08. It errs toward keeping, and is now among the known issues. It was seen only in the simulator.
+
+`known-failures` and `known-issues.md` name the same 13 scripts. The promises name eleven, and P39 describes a twelfth. `sqlite-gives-up-behind-long-turn` is outside P7, which asks for one node in WAL mode.
+P17 and P20 each lacked the mark of an issue that has no test, and now have it.
+Two of the three histories of `one-site-makes-needless-copy` pass, which its expected failure hides: `a-stale-editor-at-one-site-meets-an-exchange` and `seed-2000065452`.
+
+## Two older commits, by hash
+
+By a reader who had written none of the product, and neither verdict above.
+
+| Commit | Verdict |
+|---|---|
+| 11c8d108 | **Less strict, and put back but for one order.** [Its verdict](#the-simulators-tests-of-saves-in-11c8d10), from 738dbffc, stands. Each of the nine old tests was compared again with today's. Five are back with their steps and outcomes unchanged. The plain file's is back with one passing name changed, and the test of a renamed draft now demands more. The two about renames still go through `reminded`, which spares them the order that `restored-site-leaves-needless-copy` breaks. The promise says "is not made twice" again. |
+| 34f9f901 | **Stricter.** It adds four stories and eight histories, and changes or removes no line of a test, a check or the reference. All twelve are unchanged at 51a61d31. One story asks only that the moved bytes show under some name, which is all that its title claims. |
+
+Sixteen more commits since 4847194c touched tests and had no verdict: 0f28160a, 0e1bd713, 1a52ee74, 8419f463, 14951b1f, df5436ed, 36b4045c, 8b92b6e8, 178c01e4, 4d93cc66, 866b946f, 41ff0bc6, 32166413, 531a4cdf, b4246577 and 4f007493.
+They only add tests, histories and a client. None removes an assertion, or touches the simulator's or the checker's checks. The first two add four new histories as open ones.
+2500ed8a removes an empty heading from `known-failures`, c8fd104d changes a benchmark, and 51a61d31 changes no test.
+
+## From 51a61d31 on
+
+By the same reader. No test that held has become an expected failure.
+
+| Commit | Verdict |
+|---|---|
+| 104d67e7 | As strict. Every line of the generator has moved, but for imports and a comment. |
+| 1ac5e3b4, 76819375 | Stricter. Four open histories must now hold. |
+| bf156b82 | Stricter. Three known failures must now hold, and the one that comes is a new script. The simulator asks the tree when to unwind, as a node does. |
+| 1e5e3b75 | **Stricter.** Five tests demanded a needless copy or record, or a deleted file's return, and now demand none, with the same steps. That undoes more of 11c8d108. It left `reminded` in place, though only one ending still needs it: the one in which the file is saved too. The order is now back for all the others. |
+| 471dcfb8, bb57294a, fb1f7b02, f5c2d780, 4041ef0d, 18eb5285, 54a2dcb8 | They only add tests, or follow a new argument. |
+| ba3083b6 | Accepted. A unit test goes with the polling that it tested. |
+| e0a24b34 | **Slightly less strict, and accepted.** One assertion of a test of the same hour asks that the directory is being moved, and no longer also which of its ids, or that the kernel holds that. |
+| b0ff253c | Stricter, by a known failure that must hold and the check `VoidKeys`. **It adds one excuse, accepted as the cost of the rule:** `LateBytes` passes over a file that one batch of commits first moves or deletes, and then gives a save by a revoked or retired site. It could be narrower, since it also covers a site that has new keys. That a history counts as concurrent once a site is shut out costs the old seeds nothing: they revoke nobody, and a retired site's destruction already counted so. |
+| 71e6f441 to e7336a6f | They only add tests. Feeders come in a new range of seeds. |
+| ae532bcc | **One excuse is added, and accepted as the cost of the rule.** The POSIX model passes over a change of rights to a folder of two owners, which no old seed has. The reference has the rule in its own words, and still compares exactly. |
+| 92403a70 | Accepted. The POSIX model renumbers only the file that the new kind of append passes over, and demands that it stays. |
+| 4b36c457, 5cd25dfc | **Less strict, as the cost of the rule.** A file that is kept for its revision counts as held back, like a locked one. The check asks the rows under test which those are, so it would not see one that is kept without reason until the fleet settles. |
+| d231ae0c, f9a680b3 | A new open history, and a script's test of a name in another form, which is as strict. |
+| The audit's own | By this reader, so they are for the next to judge. 58fd753e adds finales. Three followed failing runs, [which the audit's journal explains](audit.md#after-restores-void-keys-and-the-rules-against-junk): `zip-edit` reads before it saves, the thief's `chmod 0` need not be undone but a `chmod 666` must, and a save through Samba may fail once its node has lost its locks. |
+
+## After f9a680b3
+
+By another reader, who had written none of the product or the audit. None is refused.
+
+| Commit | Verdict |
+|---|---|
+| e430fd31 | **As strict: the test was wrong.** A node that saved first and last had not read the version between, so P4 demands the copy that the finale took for needless. It still demands the exact bytes and no other path, with the same kills and dice. |
+| 227874e0 | **Less strict in one way, stricter in another, and accepted.** The finale was written before the rule, had never held, and demanded that a thief's `chmod 0` be undone. The manual says that it stands. It now demands that a `chmod 666` be undone, and the closed file's name and bytes as before. But it checks that file's mode no longer, where it could demand 0. Only the simulator's `what_has_been_closed_stays_closed` does that. |
+| 105ed7e5 | **One excuse is added, and accepted.** P6 gave up a program that has lost its lock at 7106f08 already, and `windows.md` has counted a Samba writer as one since 1f293981, before the failing run. The excuse needs a save, that one error, and a pause or cut of that node of over 9 s during it. A shorter cut and another error are planted, and named. It is a second wider than the manual's 10 s, and does not ask whether the file was open before the node fell silent. What the save leaves behind is judged as before. |
+| 26def2cc | Stricter. Each order that ran before still runs, beside the one that comes back. |
+| 93b5951e | A new script and an open history, for a lost save. No test that held becomes an expected failure. |
+| 3a6e1d25, 2589696c | They only add promises. P37 has lost its mark, though a thief can still add files and close others' through a site that has not heard. Its new sentence and the manual's table leave him that. |
+| 5ff56841, e7655fff | A benchmark. The first is stricter. The second changes only how its tree is set up. |
+| 74751ab1, 5588efaf | Stricter. Two open histories, with their steps unchanged, two new ones and a known failure must now hold. |
+| 8da396d6, f2c406aa, bb0fb18d, 3d5e09d1, dd53b5c1, 16cac812, cd2ca740, f9246041, 1045c666, 278b8a51 | They only add tests, or lint a new one. |
+| b2aca637 | Stricter. The schema's snapshots only grow. |
+| 062024b1 | A new script is a known failure, and P37 is marked again. No test that held is lost. |
+| a699e9bd, 367fc3fe | Benchmarks. The three tries are rsync's, not Hawser's. |
+
+Earlier commits that had no verdict by hash:
+
+| Commit | Verdict |
+|---|---|
+| 0eccddac, 1eaa802d, 429fb010, 5f040994, 516efc22, e2755ad9, fe7db6da, cdccbf26, 88d93a0c, fc910467 | They only add tests. The lines that they take from tests are imports and a comment. |
+| 46350b24, 94c0e293, 93610d7d, 277add16, 3ebc9a4a | Benchmarks. `big-move`'s checks have moved into functions, and demand the same. |
+| 2785d69d | The lab's links between machines. On one machine a packet is scheduled as before. |

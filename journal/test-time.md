@@ -43,3 +43,8 @@ Sleeps. We traced seven of the scripts that had slowed most. Their long steps we
 | `succession::a_handover_under_load_…` | It looked for the word `committed` in JSON that had gained `all_committed` |
 | The simulator's seeds 1539 and 2250 | In a sticky directory a file that replaces another user's is now a new file, and the check of `SameFile` had not been told |
 | `scripts/break-rules` | Five breaks no longer matched the code |
+
+## At the end of the round
+
+`make check` at d3118f12, already built, took 4 min 29 s on eight cores of a loaded machine. The unit tests took 257 s of that. One story could not be tried, since its temporary directory was in memory and it needs `chattr +i`.
+`make test` at 07697c65 took 20 min 30 s from a fresh clone, with its build, on 32 cores that had other work too. At 51a61d31 it had taken 17.5 and 19.2 minutes on machines that had none.

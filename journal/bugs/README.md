@@ -6,29 +6,30 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [first-save-through-duplicate-loses-its-name](first-save-through-duplicate-loses-its-name.md): After a crash, a program's first save through a duplicate is a copy, and the older version has the name
-- [free-directory-lock-is-refused](free-directory-lock-is-refused.md): `flock -n` can be refused a free directory
 - [hidden-append-by-flag-is-misplaced](hidden-append-by-flag-is-misplaced.md): A node that cannot look at a program puts its appends by `RWF_APPEND` in conflict copies
 - [idle-emptier-holds-back-anothers-save](idle-emptier-holds-back-anothers-save.md): An idle program that has emptied a file holds back another's whole save
 - [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md): A writer cannot be killed while a living program's mapping of its file waits for a silent node
-- [member-passes-on-revoked-entries](member-passes-on-revoked-entries.md): A site that has not heard of a revocation lets the thief's changes in
-- [one-site-makes-needless-copy](one-site-makes-needless-copy.md): Two programs at one site make a conflict copy, though no other site has changed the file meanwhile
+- [open-appender-repeats-its-lines](open-appender-repeats-its-lines.md): A program that keeps a log open can leave its lines in both sides of a conflict
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that is paused shows an old version
 - [programs-directory-lock-holds-on-one-node](programs-directory-lock-holds-on-one-node.md): Two nodes can hold the lock on a directory that no shell has opened
-- [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
+- [restored-site-repeats-renamed-file](restored-site-repeats-renamed-file.md): A restored site repeats a new file that has since been renamed
+- [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
+- [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
 ## Open, and not reached (5)
 
-- [damaged-save-at-primary-blocks-waits](damaged-save-at-primary-blocks-waits.md): A save that is partly damaged at the primary holds up other sites' waits
-- [many-leased-reads-stop-all-reads](many-leased-reads-stop-all-reads.md): One user's thousand reads of a leased file stop every read on a node
+- [moved-directory-shows-twice](moved-directory-shows-twice.md): A directory that two sites had moved also stayed, empty, where it had been
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
+- [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (488)
+## Fixed (515)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
 - [address-cannot-be-changed](address-cannot-be-changed.md): A node's address could not be changed
+- [adopted-preview-lacks-its-backup](adopted-preview-lacks-its-backup.md): A preview that was adopted lacked the backup which its site had made
 - [adoption-hides-file-that-became-a-backup](adoption-hides-file-that-became-a-backup.md): A site that adopted a state showed a file nowhere until its backup had landed
 - [another-users-move-makes-backup-another-file](another-users-move-makes-backup-another-file.md): Another user's move made a fresh backup another file
 - [append-hides-unseen-version](append-hides-unseen-version.md): An append hid that a program had not seen another site's version
@@ -70,6 +71,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [checker-did-not-know-a-stopped-patch](checker-did-not-know-a-stopped-patch.md): The checker took half a patch, set aside by a clean stop, for a torn file
 - [checker-forgot-that-a-lost-node-was-killed](checker-forgot-that-a-lost-node-was-killed.md): The checker forgot that a disaster had killed the node that it loses
 - [checker-ignored-close-after-refused-fsync](checker-ignored-close-after-refused-fsync.md): The promise checker called a version lost that a successful `close` had replaced
+- [checker-took-three-logs-for-one-file](checker-took-three-logs-for-one-file.md): The checker took a site's three open logs for one file
 - [chmod-outruns-staged-writes](chmod-outruns-staged-writes.md): A `chmod` opened up the private bytes that had just been overwritten
 - [chmod-takes-over-authorship](chmod-takes-over-authorship.md): A `chmod` took over the authorship of a version
 - [chown-outruns-silent-node](chown-outruns-silent-node.md): A file's new owner read bytes that were written over on a node that cannot save
@@ -98,6 +100,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [cut-off-restored-site-honours-used-token](cut-off-restored-site-honours-used-token.md): A restored site that can reach no other honours a used token
 - [damage-met-by-a-follower-is-not-repaired](damage-met-by-a-follower-is-not-repaired.md): Damage that a follower met was not fetched from another site
 - [damaged-file-holds-up-delivery](damaged-file-holds-up-delivery.md): One damaged file on an old disk kept all of its saves from being delivered
+- [damaged-save-at-primary-blocks-waits](damaged-save-at-primary-blocks-waits.md): A save that is partly damaged at the primary holds up other sites' waits
 - [damaged-unapplied-entry-stops-lone-node](damaged-unapplied-entry-stops-lone-node.md): A bad bit in a recent log entry stops a lone node after a power cut
 - [database-regains-its-name-without-its-log](database-regains-its-name-without-its-log.md): A database got its name back without its log, and lost its commits
 - [deep-tree-stalls-site](deep-tree-stalls-site.md): One user's deep tree stalled everybody's saves
@@ -145,6 +148,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [fork-takes-replacers-owner](fork-takes-replacers-owner.md): A private edit became a conflict copy with another user's owner and mode
 - [former-owner-opens-new-owners-file](former-owner-opens-new-owners-file.md): A former owner opened up what the new owner had saved
 - [former-primary-cannot-be-revoked](former-primary-cannot-be-revoked.md): The keys of a site that had held the fleet's authority could not be revoked
+- [free-directory-lock-is-refused](free-directory-lock-is-refused.md): `flock -n` can be refused a free directory
 - [full-disk-during-flush-stalls-node](full-disk-during-flush-stalls-node.md): A node applied nothing after its metadata store had met a full disk in a flush
 - [full-disk-fails-a-reader](full-disk-fails-a-reader.md): A reader got the error of another program's mapping
 - [full-disk-loses-wal-commits](full-disk-loses-wal-commits.md): A reader on a full disk undid a database's commits
@@ -192,6 +196,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [late-chmod-opens-anothers-file](late-chmod-opens-anothers-file.md): A late `chmod` opened the file that another user had put in its place
 - [late-chown-opens-old-bytes](late-chown-opens-old-bytes.md): A site that had not heard of an overwrite gave the old bytes away for good
 - [late-move-takes-anothers-file](late-move-takes-anothers-file.md): A late move took another user's file out of a sticky directory
+- [late-release-hides-own-save](late-release-hides-own-save.md): A program was taken not to have seen its own save, if the release came late
 - [late-rename-sends-no-delta](late-rename-sends-no-delta.md): A save whose rename came late was not sent as a delta
 - [leader-with-failed-flush-keeps-lead](leader-with-failed-flush-keeps-lead.md): A leader that could store no more bytes kept the lead, so no file came in
 - [leader-with-hung-disk](leader-with-hung-disk.md): A leader whose disk hung kept the lead
@@ -206,6 +211,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [lock-ranges-wedge-node](lock-ranges-wedge-node.md): Locking many ranges on a full disk stopped the node
 - [log-rotation-wipes-conflict-copy](log-rotation-wipes-conflict-copy.md): Rotating a log wiped out its conflict copy
 - [lone-writers-backup-gets-a-copy](lone-writers-backup-gets-a-copy.md): After a crash, the backup of a file that only one program saves can get a conflict copy
+- [long-backlog-hides-backed-up-file](long-backlog-hides-backed-up-file.md): While hundreds of files are incoming, a site shows neither a file nor the backup that it has become
 - [long-first-turn-uses-up-the-wait](long-first-turn-uses-up-the-wait.md): After one long turn at a database, a program gave up during a second
 - [losing-rivals-word-takes-commit-back](losing-rivals-word-takes-commit-back.md): After rival takeovers and a handover, a committed version was tentative again
 - [lost-lock-refuses-everybodys-saves](lost-lock-refuses-everybodys-saves.md): One program's lost lock failed everybody's saves of that file
@@ -213,12 +219,14 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [lost-save-blocks-the-next-save](lost-save-blocks-the-next-save.md): A save that was lost with its disks kept the next one from leaving its site
 - [lost-segment-goes-unnoticed](lost-segment-goes-unnoticed.md): A lone node served without its last saves if the last file of its log was gone
 - [many-copies-stall-site](many-copies-stall-site.md): One user's conflict copies of a file stalled everybody's saves
+- [many-leased-reads-stop-all-reads](many-leased-reads-stop-all-reads.md): One user's thousand reads of a leased file stop every read on a node
 - [many-merged-directories-stop-the-link](many-merged-directories-stop-the-link.md): Many directories that merge under one name stop a site from taking in the log
 - [many-names-forget-stale-editor](many-names-forget-stale-editor.md): An editor that had read many other files overwrote a version that it had not seen
 - [mapped-store-wipes-later-save](mapped-store-wipes-later-save.md): A store into a mapping wiped another node's later save
 - [mapping-undoes-another-nodes-writes](mapping-undoes-another-nodes-writes.md): A mapping undid what another node had saved in the same page
 - [mapping-undoes-appends](mapping-undoes-appends.md): A mapping put zeros over records that had been appended to its page
 - [mapping-undoes-synced-writes](mapping-undoes-synced-writes.md): A mapping undid another program's synced writes
+- [member-passes-on-revoked-entries](member-passes-on-revoked-entries.md): A site that has not heard of a revocation lets the thief's changes in
 - [merge-gives-locked-name-to-changed-file](merge-gives-locked-name-to-changed-file.md): A locked file lost its name to a file of a directory that merged with its own
 - [merge-parts-locked-database-from-its-log](merge-parts-locked-database-from-its-log.md): A merge of directories parted a locked database from its log
 - [merged-directory-takes-others-default-list](merged-directory-takes-others-default-list.md): Directories with different default access lists merged
@@ -226,6 +234,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [merged-file-is-published-by-second-writer](merged-file-is-published-by-second-writer.md): A second writer's close published half of a merged file
 - [merged-file-regains-removed-attribute](merged-file-regains-removed-attribute.md): An extended attribute that was removed from a merged file came back
 - [merged-files-fsync-stays-at-home](merged-files-fsync-stays-at-home.md): Two programs' holds on a merged file are taken for one
+- [merged-log-loses-a-side](merged-log-loses-a-side.md): Merging a log's sides with `cat` lost one of them
 - [merged-version-passes-for-own](merged-version-passes-for-own.md): A stale editor replaced a version that two sites had chosen
 - [merging-drops-administrators-attributes](merging-drops-administrators-attributes.md): Merging dropped one side's `trusted.` and `security.` attributes
 - [merging-drops-attributes](merging-drops-attributes.md): Merging equal files or directories dropped one side's extended attributes
@@ -235,6 +244,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [move-over-a-file-hides-its-name](move-over-a-file-hides-its-name.md): After `mv new old`, a site that lacked the new bytes showed neither
 - [move-over-a-file-passes-for-roots-delete](move-over-a-file-passes-for-roots-delete.md): A move over a file passed for root's delete
 - [msync-confirms-discarded-writes](msync-confirms-discarded-writes.md): `msync` succeeded for pages that had been thrown away
+- [neighbours-sweep-shared-parts](neighbours-sweep-shared-parts.md): On a tight disk, a new gateway fetched a large file from its start
 - [new-disk-forgets-lost-lock](new-disk-forgets-lost-lock.md): After its node's disk was replaced, a program that had lost its lock could save
 - [new-disk-forgets-stale-editor](new-disk-forgets-stale-editor.md): After its node's disk was replaced, an editor overwrote a version that it had not seen
 - [new-node-follows-before-it-has-the-files](new-node-follows-before-it-has-the-files.md): A new node was a follower without what was saved during its copy
@@ -246,6 +256,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [node-cut-from-leader-alone-hangs](node-cut-from-leader-alone-hangs.md): A node that reached a majority, but not its leader, hung
 - [node-remove-drops-only-copies](node-remove-drops-only-copies.md): `hawser node remove` dropped the only copies of a file
 - [node-starves-for-wal-index](node-starves-for-wal-index.md): A node could starve for a database's index
+- [node-without-threads-stops](node-without-threads-stops.md): A node aborted when its machine had run out of process ids
 - [nodes-that-differ-raise-no-alarm](nodes-that-differ-raise-no-alarm.md): Nodes of one site could show different trees in silence
 - [old-backup-brings-deleted-file-back](old-backup-brings-deleted-file-back.md): A backup from before the retention brought deleted files back
 - [old-backup-keeps-forgotten-file-in-vain](old-backup-keeps-forgotten-file-in-vain.md): At a site restored from a very old backup, keeping a forgotten file removes the other too
@@ -266,6 +277,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [one-damaged-file-stops-rescue](one-damaged-file-stops-rescue.md): One damaged file kept `site rescue` from saving any
 - [one-file-shuts-out-new-sites](one-file-shuts-out-new-sites.md): One file with many forks shut every new site out
 - [one-lease-stops-all-reads](one-lease-stops-all-reads.md): One user's lease stopped every read on a node
+- [one-site-makes-needless-copy](one-site-makes-needless-copy.md): Two programs at one site make a conflict copy, though no other site has changed the file meanwhile
 - [open-copy-is-published-early](open-copy-is-published-early.md): What a program has written to a conflict copy can reach other sites while it is still open
 - [open-deleted-file-loses-its-bytes](open-deleted-file-loses-its-bytes.md): Reads of an open file failed once it was deleted, if its node lacked the bytes
 - [open-file-has-no-history](open-file-has-no-history.md): A file that was open for writing had no history
@@ -295,8 +307,10 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [paused-node-undoes-sqlite-commits](paused-node-undoes-sqlite-commits.md): A paused transaction undid another node's commits
 - [paused-save-by-delete-and-create-loses-its-name](paused-save-by-delete-and-create-loses-its-name.md): A save by delete and create that outlasted a pause of its node ended as a conflict copy
 - [power-cut-while-a-node-joins-forks-the-site](power-cut-while-a-node-joins-forks-the-site.md): A power cut while a node joined forked the site
+- [previews-keep-what-should-be-gone](previews-keep-what-should-be-gone.md): With previews, a site kept a save or a copy that the simulator expected to be gone
 - [program-starts-beside-writer-on-another-node](program-starts-beside-writer-on-another-node.md): A program can be started while another node has its file open for writing
 - [racing-moves-confuse-the-kernel](racing-moves-confuse-the-kernel.md): When nodes race to move the same directories, a call gets `ESTALE`, or one node lists a directory as empty
+- [reader-at-restored-site-sets-database-back](reader-at-restored-site-sets-database-back.md): A database that a backup had caught took the name from its newer version
 - [readers-unlock-drops-anothers-writes](readers-unlock-drops-anothers-writes.md): On a full disk, a reader's unlock threw another user's writes away
 - [reading-a-link-is-not-seeing-it](reading-a-link-is-not-seeing-it.md): A program that had read a symbolic link still made a conflict by replacing it
 - [readme-vessel-cannot-grow](readme-vessel-cannot-grow.md): A vessel that joined as the README says could not get a second node
@@ -315,6 +329,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [refused-save-empties-file](refused-save-empties-file.md): A save that was refused for lack of room left an empty file at every site
 - [refused-write-is-read-back](refused-write-is-read-back.md): A reader saw bytes that had been refused
 - [rekey-as-root-locks-the-service-out](rekey-as-root-locks-the-service-out.md): `rekey` as root locked the service out
+- [relayed-preview-lacks-moved-backup](relayed-preview-lacks-moved-backup.md): A preview that a third site makes lacks a backup which is not beside its file
 - [relayed-save-is-given-up-behind-cut](relayed-save-is-given-up-behind-cut.md): A relayed save is given up behind a cut
 - [removed-access-list-opens-file-to-group](removed-access-list-opens-file-to-group.md): Removing an access list gave the group the mask that another site had widened
 - [removed-learner-leaves-unreadable-file](removed-learner-leaves-unreadable-file.md): After the removal of a node without a vote, a site showed a file that no node had
@@ -326,6 +341,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rename-to-backup-hides-earlier-save](rename-to-backup-hides-earlier-save.md): A file that is saved and then renamed to a backup's name is missing until its bytes arrive
 - [renamed-draft-hides-its-first-sealing](renamed-draft-hides-its-first-sealing.md): A restored site that renamed a draft left other sites without that file for a while
 - [renamed-drawing-passes-for-backup](renamed-drawing-passes-for-backup.md): An editor that renames a drawing and makes another under the old name can replace a file unseen
+- [renamed-old-revision-leaks](renamed-old-revision-leaks.md): Renaming a withheld old revision opened it to everybody
 - [renames-crawl-on-a-full-disk](renames-crawl-on-a-full-disk.md): On a full disk, a rename that needed no room took 5 s
 - [renumbering-beside-editor-makes-needless-copy](renumbering-beside-editor-makes-needless-copy.md): Renumbering with `mv` beside an idle editor leaves a needless copy
 - [renumbering-misplaces-edit](renumbering-misplaces-edit.md): Renumbering drawings put another site's edit on the wrong one
@@ -356,6 +372,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restarted-node-lets-editor-replace-its-copy](restarted-node-lets-editor-replace-its-copy.md): After a restart, an editor's save replaced a conflict copy that it was not made from
 - [restore-across-a-restart-brings-older-file](restore-across-a-restart-brings-older-file.md): `restore` brought back an earlier file of that name, and reported success
 - [restore-brings-back-stale-database-log](restore-brings-back-stale-database-log.md): `restore --since` brought an old log back beside a live database
+- [restore-changes-synced-open-file](restore-changes-synced-open-file.md): A restore changes a file that is synced and still open
 - [restore-drops-original-of-conflict](restore-drops-original-of-conflict.md): Restoring a directory brought back a conflict copy without its original
 - [restore-follows-wrong-clock](restore-follows-wrong-clock.md): A wrong clock made `restore` choose an older file of that name
 - [restore-into-another-users-place](restore-into-another-users-place.md): `restore` put private files into another user's directory of the same name
@@ -371,12 +388,15 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-bucket-node-starts-in-outage](restored-bucket-node-starts-in-outage.md): A node that was restored while its bucket was down lost old files
 - [restored-folder-brings-back-stale-log](restored-folder-brings-back-stale-log.md): Restoring a deleted folder brought an old log back with its newer database
 - [restored-former-primary-never-rejoins](restored-former-primary-never-rejoins.md): A restored former primary never rejoined
+- [restored-preview-brings-deleted-file-back](restored-preview-brings-deleted-file-back.md): A site that was restored with a preview brought the file back after it had been deleted
 - [restored-primary-forgets-older-fallback](restored-primary-forgets-older-fallback.md): A version was called committed after a handover, though the new primary lacked it
 - [restored-rename-to-backup-leaves-record](restored-rename-to-backup-leaves-record.md): A restored site listed a conflict with itself, over a file that nobody had touched again
 - [restored-site-copies-draft-that-it-overwrites](restored-site-copies-draft-that-it-overwrites.md): A restored site's new save became a conflict copy of the one that it had overwritten
 - [restored-site-drops-draft-of-dismissed-loss](restored-site-drops-draft-of-dismissed-loss.md): A restored site drops a save that only its backup has, if the record of that loss has been dismissed
+- [restored-site-drops-file-that-moved-back](restored-site-drops-file-that-moved-back.md): A restored site deleted a new file that had been moved and moved back
 - [restored-site-hides-its-forgotten-save](restored-site-hides-its-forgotten-save.md): A restored site stopped showing its own save until a fork landed
 - [restored-site-honours-used-token](restored-site-honours-used-token.md): A restored site honoured a used token again
+- [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
 - [restored-site-moves-drawing-to-its-backup](restored-site-moves-drawing-to-its-backup.md): A site that is restored from the middle of a save moves the committed drawing to its backup's name
 - [restored-site-overrules-unseen-keep](restored-site-overrules-unseen-keep.md): A restored site removed a version that another site had chosen to keep
 - [restored-site-repeats-draft-while-catching-up](restored-site-repeats-draft-while-catching-up.md): A restored site with its links up took its own saves for lost, and repeated its drafts
@@ -390,6 +410,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [retiring-deletes-committed-file](retiring-deletes-committed-file.md): Retiring a site deleted a committed drawing
 - [retiring-deletes-renamed-file](retiring-deletes-renamed-file.md): Retiring a site deleted a file that it had edited and renamed over another
 - [retiring-is-refused-with-nothing-to-lose](retiring-is-refused-with-nothing-to-lose.md): Retiring a lost site is refused although nothing would leave with it
+- [retried-save-leaves-needless-copy](retried-save-leaves-needless-copy.md): A save by delete and create that is tried again after a crash leaves a needless copy
 - [return-to-removed-directory-stalls-saves](return-to-removed-directory-stalls-saves.md): A vessel's return to a removed directory stalled the office's saves
 - [returning-node-bars-recovered-site](returning-node-bars-recovered-site.md): A node that a recovered site never knew stopped it for good
 - [returning-node-misses-samba-editor](returning-node-misses-samba-editor.md): An editor behind Samba replaced a version that it never saw, through a node that was down when it read the file
@@ -433,6 +454,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [service-skips-change-of-case](service-skips-change-of-case.md): With `serve --user`, a rename that changed only the case did nothing
 - [service-spoils-appends](service-spoils-appends.md): With `serve --user`, appends from several nodes were overwritten and torn
 - [service-with-closed-root-maps-old-version](service-with-closed-root-maps-old-version.md): Where the tree's root was closed to the node's user, a mapping missed another node's save
+- [set-aside-rewrite-shows-old-bytes](set-aside-rewrite-shows-old-bytes.md): Opening a folder showed bytes whose rewrite had been set aside
 - [settling-by-hand-loses-both-versions](settling-by-hand-loses-both-versions.md): One site deleted the copy, another the original, and both were gone
 - [shared-stall-changes-leader](shared-stall-changes-leader.md): A stall of the storage that all nodes share could change the leader
 - [shrinking-save-reads-as-zeros](shrinking-save-reads-as-zeros.md): A read during a shorter save gave zeros
@@ -450,6 +472,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [slow-stale-delete-and-create-leaves-no-copy](slow-stale-delete-and-create-leaves-no-copy.md): A stale editor that is slow between a delete and a create leaves the unseen version only in the history
 - [slow-stale-editor-leaves-no-copy](slow-stale-editor-leaves-no-copy.md): A stale editor that is slow between its renames leaves the unseen version only in its backup
 - [slow-sweep-refuses-save](slow-sweep-refuses-save.md): A full disk refused a save while room was on its way back
+- [smb-big-directory](smb-big-directory.md): A folder of 100,000 files cannot be listed through Samba
 - [sqlite-gives-up-on-the-index-too-soon](sqlite-gives-up-on-the-index-too-soon.md): SQLite gave up on a database that another node had open for over ten seconds
 - [sqlite-journal-reader-undoes-commits](sqlite-journal-reader-undoes-commits.md): A `SELECT` at another site rolled a committed transaction back
 - [sqlite-retries-outlast-their-timeout](sqlite-retries-outlast-their-timeout.md): On a busy machine an SQLite statement with a timeout of 1 s waited for over 10 s
@@ -486,6 +509,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sweep-destroys-what-is-under-an-unreadable-list](sweep-destroys-what-is-under-an-unreadable-list.md): A sweep deleted the chunks under a list that it could not read
 - [takeover-drops-commits-within-reach](takeover-drops-commits-within-reach.md): A new primary began to commit before it had adopted a linked site's longer log
 - [third-node-gives-up-its-turn](third-node-gives-up-its-turn.md): A program gave up on a database although the nodes were taking turns
+- [three-jobs-overwriting-leave-copies](three-jobs-overwriting-leave-copies.md): Jobs that each overwrite a whole file leave conflict copies
 - [touch-joins-anothers-writes](touch-joins-anothers-writes.md): `touch` on a file that another program was writing returned before it was durable
 - [truncation-on-own-node-reads-as-zeros](truncation-on-own-node-reads-as-zeros.md): A read during a truncation on the same node gave zeros
 - [two-cuts-leave-leader-without-uplink](two-cuts-leave-leader-without-uplink.md): A leader without an uplink kept the lead while its two neighbours were cut from each other
@@ -497,9 +521,12 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies
 - [unprivileged-node-publishes-truncation](unprivileged-node-publishes-truncation.md): With `serve --user`, a crash published the file that a shell had emptied
 - [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs overwrote their appends
+- [unread-delete-puts-copy-back](unread-delete-puts-copy-back.md): A conflict copy that was deleted unread was back at once
 - [unseen-copy-takes-another-copys-name](unseen-copy-takes-another-copys-name.md): The copy of an unseen version took the name of another copy
 - [unseen-delete-misnames-and-hides-copy](unseen-delete-misnames-and-hides-copy.md): Deleting an unseen save makes a misnamed copy, which its author does not see for a while
 - [unseen-version-comes-back-to-its-owner](unseen-version-comes-back-to-its-owner.md): The copy of an unseen version showed its owner bytes that were withheld from him
+- [unwinding-work-is-stopped-under-load](unwinding-work-is-stopped-under-load.md): Contained work that was unwinding lost its thread on a loaded machine
+- [void-save-takes-the-name](void-save-takes-the-name.md): A thief's database took the name of the firm's own
 - [wait-after-restore-in-place-returns-early](wait-after-restore-in-place-returns-early.md): After a restore in place, `hawser wait` returns while a committed file has no bytes
 - [wait-at-primarys-twin-strands-save](wait-at-primarys-twin-strands-save.md): `hawser wait` at one of two copies of the primary returns while a save is only there
 - [wait-for-office-waits-for-absent-vessel](wait-for-office-waits-for-absent-vessel.md): A wait for an office waited for a vessel at sea

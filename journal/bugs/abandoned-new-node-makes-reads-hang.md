@@ -17,3 +17,4 @@ waits only for voters, and for the survivors of a recovery until they vote again
 
 **Cost.** None known.
 **Review.** Run with the new node paused in place of killed. The read returned.
+It was reported once more, and not found: with the new node killed, paused or cut off, at two moments, at sites of one node and of three, all 24 reads failed with `EIO` within 5 s.

@@ -29,3 +29,13 @@ A call that loses two races running can still fail with `ESTALE`, as [the semant
 Threads outside the node's process namespace cannot be told apart, which [has a cost of its own](hidden-programs-rename-strands-bystander.md).
 **Review.** By a tester, of the fix as it then was: Ran its script, 42 s of random moves, exchanges and rmdirs on two nodes with eight directories held open (held; the older build had one wrong `..`), and inversions, exchanges and case changes, also as the service. One regression, on a node in its own pid namespace (hidden-programs-rename-strands-bystander), and three older holes (dot-dot-stays-behind-in-merged-directory, busy-node-strands-program-in-moved-directory, local-move-breaks-getcwd).
 **Review.** By a tester, of the fix as it then was: 30 s races on two nodes of mkdir, rename to itself, rename and rmdir, of O_CREAT against symlink (with O_NOFOLLOW), and of root's utime against new versions gave no ESTALE and lost no append. One regression: roots-chmod-by-handle-opens-another-file. The second-try logic of a280e8e was read, but not aimed at.
+
+**It came back with [loans](../loans.md)**, and failed two of six whole runs of the tests, each time with `ESTALE` from a `mkdir`.
+A log of every answer, with the race four times as long and no respite between loans, caught it in 2 of 4 runs. With the respite it was 0 of 4.
+Both logs had the same cause. The node's own lookup was answered with the id to be moved, but the kernel had only been checking another id's entry, and dropped both.
+While that lookup waited for the parent's lock, the keeper was lent the other id there. The lookup followed the loan and succeeded, and the node took the first id for moved.
+The answers to a move now carry a time of their own, and the move counts only if the lookup ends with that time. The same race then met no `ESTALE` in 16 runs.
+In two of those the larger tree could not be listed in the script's minute, at a load of 260.
+
+My first guess was another race, which no log showed, and which is closed too: the node forgot a loan as soon as any thread was told otherwise, though a `rename` could still act on it.
+The last three unit tests in `node_ids.rs` have these cases.

@@ -15,3 +15,7 @@ Status: fixed
 **Seen again,** once in some 50 runs at db188143, with no log kept. In about one run of eight a compaction meets the full disk, and rows then wait in memory. By the code, `admit_rewrite` has by then let through changes
 for a quarter of the reserve, 12 MB on that disk, while only 6 MB of the room were left for them. The room is now 32 MB, and changes are still refused from 2 MB on. That cause is not proven, and on a disk
 with a reserve of over 120 MB the admitted changes can still be more than the room.
+
+**Back-pressure.** Two holes were left. Admission counted the disk and not the memory, and the refusal applied only while saves had no room at all, though the store needs twice its journal,
+up to 128 MB, to recover. With a little room free, rows could gather without limit. Now, whenever under 256 MB are available, what waits in memory and what has been admitted in the last 5 s
+are together kept within three quarters of the room, by uncompressed size. Calls wait for their turn, and are refused from 2 MB on. The one failure was never reproduced, so which hole it was is not known.

@@ -99,6 +99,37 @@ The series was ended early, since it measured the machine and not CI. At a load 
 Three times before, beside other stories, a node had died for no cause, once by SIGKILL from nobody known. There are 32,768 process ids, threads included, and stories side by side use them up fast, while several
 scripts kill programs that may have ended long before. We take that for the cause, but have not caught it in the act. `kill` in `lib.sh` now signals only the script's own processes.
 
+**Since 8b3f7955** four were traced: [the checker's logs](checker-took-three-logs-for-one-file.md), [a late release](late-release-hides-own-save.md), [slow unwinding](unwinding-work-is-stopped-under-load.md) and [swept parts](neighbours-sweep-shared-parts.md).
+`content::an_edit_crosses_as_a_delta_however_it_is_saved` once moved 454 KB, and is **not traced**. It then passed 39 runs, some on one starved core and some on tight disks.
+A guess is that the sender gave up the earlier version in mid-transfer, since that machine's disk was nearly full.
+It has since passed 22 more, most of them seven at a time on one or two cores, at 21 to 40 KB. Deltas made in haste are not the cause: for the same edits they come to 21 KB. The excess is about four whole chunks.
+
 **Test.** The three tests keep their limits, timing, workloads and seeds. When one fails, its last lines name the broken promises and their calls, and `scripts/run-tests` repeats them at its end.
 
 **Cost.** See the links.
+
+## A vessel with a narrow uplink relays
+
+`hubs::a_near_vessel_with_a_narrow_uplink_relays_nothing_once_it_has_been_measured` failed about once in four runs on starved cores. In the one run whose logs were read, the vessel measured its 1 Mbit/s
+as 388 and 466 kbit/s, did twice as well, dropped the limit, and passed for an untried office. A sender that is still backed up now raises its limit instead. That the rate of failures has fallen is not shown.
+In the same run offices took themselves for slow, for seconds at a time, probably because the vessel's choked uplink held back its acknowledgements.
+It went on failing, 4 times in 16. [The journal on hubs](../hubs.md#whose-link-is-it) has the other causes, and their mending.
+
+## A restore takes an old log for its database's
+
+The story of three databases that were saved after their logs failed in one of three whole runs: an old log came back beside a database that had replaced its own, which then showed 1 of 21 rows.
+By the code, the two deletes must have been dated at most 2 s apart, though they were made over 4 s apart. A delete is dated when it is sealed, which can be 2 s late.
+They must now be dated within a second, and otherwise the log is left out and named. That only narrowed the window. A draft that only deletes now keeps the time of its last call, and its entry has that date.
+`delete-is-dated-late` tests it.
+
+## Forks with large attributes cost too much
+
+`each-large-fork-adds-work` failed in one of three whole runs: a save took 164 ms of processor time, against a limit of 150. The limit follows a plain save's cost, and most runs came within a tenth of it.
+Half of the time went to copying each fork's attributes out of the store at every reading of the record. The last 128 long parts are now shared. The script is unchanged.
+
+## `recover` takes a dead node for alive
+
+`a_lost_majority_is_recovered_by_command` failed once: with both neighbours killed, the survivor said that the site had a working majority. It listens for 2.2 s, and counts whoever has answered in the last 2.
+By the code, an answer must have arrived after its sender's death, as one does that TCP sends again once a cut has healed. No log shows it. The plan now waits until each node has answered a question asked since, or is down.
+
+In the same run a restore in the console waited for ever. Its log shows why: the machine's disk was over 95% full, and the node had given up the deleted files.

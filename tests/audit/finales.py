@@ -20,6 +20,8 @@ LOSSES = ["lost-majority", "lost-site", "retire"]
 KINDS = [*HARMLESS, *RESTORES, *KEYS, *LOSSES]
 # Only in runs of hubs, and in this order.
 HUBS = ["hubs-fail", "zip-edit", "unread", "protected-history", "missing-version", "retire-absent"]
+# Only in runs of rescues.
+RESCUES = ["back-in-time", "rebuild-from-backup"]
 
 
 def digest(data):
@@ -34,6 +36,8 @@ def comes_true(question, seconds):
 
 
 class Finales:
+    LAST = HUBS + RESCUES
+
     def __init__(self, trouble, dice):
         self.trouble, self.fleet, self.lab, self.give, self.dice = trouble, trouble.fleet, trouble.lab, trouble.give, dice
         self.primary, self.got = None, None
@@ -47,7 +51,8 @@ class Finales:
                   "busy-backup": backed_up, "cut-off-backup": backed_up, "new-authority": [self.primary],
                   "revoke": [site for site in SITES if site not in self.trouble.entrusted],
                   "hubs-fail": VESSELS, "missing-version": [site for site in others if SITES[site] == 1], "retire-absent": others}
-        for choice in [[kind] for kind in HARMLESS] + [RESTORES] * (4 if "edit-after-restore" in self.trouble.kinds else 1) + [KEYS, LOSSES] + [[kind] for kind in HUBS]:
+        places |= {"stolen-server": places["revoke"], "stolen-and-retired": others}
+        for choice in [[kind] for kind in HARMLESS] + [RESTORES] * (4 if "edit-after-restore" in self.trouble.kinds else 1) + [KEYS, LOSSES] + [[kind] for kind in self.LAST]:
             if choice := [kind for kind in choice if kind in self.trouble.kinds and places.get(kind, SITES)]:
                 kind = self.dice.choice(choice)
                 site = self.dice.choice(places.get(kind, list(SITES)))
@@ -291,9 +296,9 @@ class Finales:
         time.sleep(3)
         self.got["flaws"] += ["the fleet did not settle"] * (not self.lab("settle", "--timeout", 100))
 
-    def shell(self, node, script, user=0):
+    def shell(self, node, script, user=0, group=None):
         """A program that has read nothing, and that no node knows."""
-        return subprocess.run(["sh", "-ec", script], cwd=self.fleet.mount(node), user=user, capture_output=True).returncode == 0
+        return subprocess.run(["sh", "-ec", script], cwd=self.fleet.mount(node), user=user, group=group, capture_output=True).returncode == 0
 
     def old_versions(self, node, path):
         """The hashes of all that the history can give."""
@@ -315,7 +320,8 @@ class Finales:
     def zip_edit(self, site):
         """Of 1 MB. Two sites edit it in turn, and each time a third is killed while the edit may be on its way."""
         for editor in [site, *self.dice.sample(list(SITES), 2)]:
-            self.save(self.node(editor), "model.zip", pack("model.zip", fresh(), 120000))
+            self.hash_at(node := self.node(editor), "model.zip")  # or a node that edits twice would be a stale editor
+            self.save(node, "model.zip", pack("model.zip", fresh(), 120000))
             time.sleep(self.dice.uniform(0, 5))
             victim = self.dice.choice([other for other in SITES if other != editor])
             self.lab("kill", victim)
@@ -408,6 +414,46 @@ class Finales:
             self.give(here, "site", "retire", site, "--yes")
         self.lab("kill", site)
         self.got["flaws"] += ["an old version went with the retired site"] * (old not in self.old_versions(here, "log-book"))
+
+    def back_in_time(self, site):
+        """Another site wrecks all writers' documents. After a power cut here the log must tell of it, and the restore must leave the tree as it was."""
+        vandal, node = self.node(self.dice.choice([other for other in SITES if other != site])), self.node(site)
+        mount, folder, then = self.fleet.mount(vandal), str(self.fleet.mount(node) / "own"), time.strftime("%F %T UTC", time.gmtime())
+        harms = ["echo locked >{0}", "rm {0}", "echo locked >{0}; mv {0} {0}.locked", "echo locked >{0}.new; mv {0}.new {0}", "rm -r $(dirname {0})"]
+        paths = sorted(str(path.relative_to(mount)) for path in mount.glob("own/*/*/doc"))
+        time.sleep(2)
+        for path in paths:
+            self.got["flaws"] += [f"the harm to {path} was refused"] * (not self.shell(vandal, f"cat {path}; " + self.dice.choice(harms).format(path)))
+        self.spread()
+        self.lab("power-loss", site)
+        self.lab("start", site)
+        log = self.give(node, "log", folder, "--since", then)
+        self.got["flaws"] += [f"the log does not tell of {path}" for path in paths if os.path.dirname(path) not in log] + ["nothing was harmed"] * (not paths)
+        self.give(node, "restore", folder, "--at", then, "--yes")
+
+    def rebuild_from_backup(self, site):
+        """The backup must give every file, an unsent one too. The site then loses every disk, at once or after it has sent a later save."""
+        (first, *rest), place, out = nodes_of(site), str(self.fleet.folder / "backup"), self.fleet.folder / "restored"
+
+        def hashes(top):
+            return {(str(path.relative_to(top)), digest(get(path))) for path in top.rglob("*") if path.is_file()}
+
+        self.lab("cut", site)
+        self.note(self.node(site))
+        for command in (["create", place], ["verify", place], ["restore", place, "--to", str(out)]):
+            self.give(first, "backup", *command)
+        self.got["flaws"] += [f"the backup differs in {path}" for path, _ in hashes(out) ^ hashes(self.fleet.mount(first))]
+        if self.dice.random() < 0.5:
+            self.lab("heal")
+            self.note(self.node(site))
+            self.spread()
+        self.lab("wipe", site)
+        self.trouble.give_on_machine(first, "backup", "rebuild", place, "--yes")
+        self.lab("start", first)
+        self.note(first)
+        self.lab("heal")
+        for node in rest:
+            self.trouble.join(node, first)
 
     def can_save(self, node):
         with suppress(OSError):

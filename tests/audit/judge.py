@@ -10,11 +10,12 @@ from collections import Counter, defaultdict
 from itertools import accumulate
 
 from content import BLOCK, MISSING, block
-from fleet import SITES, site_of
+from fleet import SITES, VESSELS, site_of
 
 JUDGED = range(1, 41)
 LAG = 0.3        # by which a site's nodes may differ
 VACANCY = 1.8    # a save that leaves its name vacant for about 2 s may show elsewhere in steps
+GIVEN_UP = 9     # a node that its site has not heard for about 10 s has lost its locks
 PATIENCE = 20    # a call has waited if it took so long with nothing in its way
 # What a save may show, besides a whole version, while it is under way or after it was cut short.
 STEPS = {"in-place": {"part"}, "mmap": {"part"}, "truncate": {"part", "empty"}, "rename": set(), "backup": {"missing"},
@@ -22,14 +23,16 @@ STEPS = {"in-place": {"part"}, "mmap": {"part"}, "truncate": {"part", "empty"}, 
          "stale-slow": {"missing"}, "stale-recreate": {"part", "empty", "missing"}, "stale-exchange": set(), "duplicate": {"part", "empty"},
          "stale-slow-recreate": {"part", "empty", "missing"}, "stale-previous": {"missing"}, "stale-attic": {"missing"}, "stale-folder": set(),
          "stale-in-folder": {"part", "empty"}, "samba": {"part", "empty"}, "stale-samba": {"part", "empty"}, "zip": set()}
-PLAIN = {"enter", "save", "read", "load", "list", "read-log", "append", "name", "tree", "unlink"}
+PLAIN = {"enter", "save", "read", "load", "list", "read-log", "append", "name", "tree", "unlink", "occupy"}
 COMMANDS = {"verify": 30, "node": 38, "invite": 38, "join": 38, "site": 38, "wait": 33, "resolve": 31, "recover": 28, "bundle": 36, "import": 36,
-            "rekey": 37, "restore": 32}
+            "rekey": 37, "restore": 32, "log": 32, "backup": 28, "link": 18, "guard": 6, "quota": 6}
 FINALES = {"primary-away": 33, "resolve": 31, "bundle": 36, "import": 36, "old-site": 28, "busy-backup": 28, "lost-majority": 28, "lost-site": 28, "retire": 38,
            "small-edit": 40, "used-token": 37, "free-space": 34, "two-cuts": 18, "cut-off-backup": 28, "revoke": 37, "new-authority": 37,
-           "hubs-fail": 33, "zip-edit": 18, "unread": 4, "protected-history": 32, "missing-version": 1, "retire-absent": 38}
+           "hubs-fail": 33, "zip-edit": 18, "unread": 4, "protected-history": 32, "missing-version": 1, "retire-absent": 38,
+           "back-in-time": 32, "rebuild-from-backup": 28, "notice": 6, "ransomware": 32, "swap-files": 31, "appends-in-turn": 31,
+           "same-folder": 31, "revision": 10, "stolen-server": 37, "stolen-and-retired": 37}
 RESTORES = ("old-site", "busy-backup", "cut-off-backup")
-RETIREMENTS = ("retire", "retire-absent")
+RETIREMENTS = ("retire", "retire-absent", "stolen-and-retired")
 GONE = "gone"
 RACES = {"ENOENT", "EINVAL", "ENOTEMPTY", "ESTALE"}  # in the tree that everybody changes
 
@@ -201,6 +204,10 @@ class Judge:
             honest = (emptied or version_in(seen, history.t1, history.t1, False)) and seen["size"] == listed["size"]
             self.expect(25, honest and meanings.setdefault(listed["id"], seen) == seen, f"version {listed} of {doc} is {seen}", history)
 
+        for past in [past for past in of["past"] if past.ok]:
+            self.expect(25, version_in(past.seen, past.then, max(past.then, saves[0].t1), False),
+                        f"{doc} as it was {past.t0 - past.then:.2f} s earlier is {past.seen} at {past.node}", past)
+
         for survey in self.ends_at(writer):
             held = [entry.get("seen") for path, entry in survey.tree.items() if path.startswith(doc + " (conflict")]
             held.append(survey.tree.get(doc, {"seen": MISSING}).get("seen"))
@@ -336,6 +343,12 @@ class Judge:
         for name, marks in grouped((mark for mark in self.of["mark"] if mark.ok), lambda mark: mark.doc).items():
             self.expect(35, len(marks) == 1, f"{[mark.node for mark in marks]} each made {name} with XATTR_CREATE", marks[0])
 
+    def shifts(self):
+        left = {shift.doc: shift.t1 for shift in self.of["shift"] if shift.ok}
+        for chase in [chase for chase in self.of["chase"] if chase.found and chase.doc in left]:
+            late = chase.found - left[chase.doc]
+            self.expect(8, late < 0, f"{chase.node} found {chase.doc} {late:.3f} s after it had been renamed", chase)
+
     def spellings(self):
         """Where case is ignored. Only claims are made with capitals, which other calls use just to find a name."""
         for survey in self.surveys * ("respell" in (self.of["begin"][0].kinds or [])):
@@ -408,12 +421,18 @@ class Judge:
                 continue
             excused = self.faults("down", call.node, call.entered, call.t1) or call.op == "tree" and call.error in RACES
             excused = excused or call.op == "unlink" and call.error == "ENOENT"  # another site's editor was there first
+            excused = excused or call.op == "occupy" and call.error == "ETXTBSY"
+            if call.op == "save" and (call.error or "").startswith("NT_STATUS_IO_DEVICE_ERROR"):  # Samba's open for writing is a lock
+                excused = excused or any(fault.kind in ("pause", "cut-node") and fault.t1 - fault.t0 > GIVEN_UP
+                                         for fault in self.faults("waits", call.node, call.t0, call.t1))
             if call.error in ("ENOSPC", "EFAULT") and (call.op in ("save", "append") or call.verb in ("make", "save", "mkdir")):
                 excused = excused or self.faults("full", call.node, call.t0, call.t1)
             self.expect(6, not call.error or excused, f"{call.op} {call.verb or ''} of {call.doc or call.thing} at {call.node} failed with {call.error}", call)
             end = call.t1 if call.t1 < math.inf else max(healed, call.t0)
             hindered = sum(min(fault.t1, end) - max(fault.t0, call.t0) for fault in self.faults("waits", call.node, call.t0, end))
             self.expect(12, end - call.t0 - hindered < PATIENCE, f"{call.op} at {call.node} took {end - call.t0:.0f} s, {hindered:.0f} of them under a fault", call)
+        for call in self.of["vacancy"]:
+            self.expect(6, call.listed == [], f"nobody has a file open, but {call.node} lists {call.listed}", call)
         for call in self.of["lab"]:
             if call.args[0] in ("start", "stop"):
                 self.expect(22, call.code == 0, f"{' '.join(call.args)}: {call.said}", call)
@@ -483,10 +502,16 @@ def judge(calls):
     """For each promise's number: how it was broken, and how many times it was put to the test."""
     court = Judge(calls)
     for part in (court.documents, court.shared, court.names, court.tree, court.logs, court.counters, court.databases,
-                 court.tables, court.claims, court.spellings, court.administration, court.archives, court.finales,
+                 court.tables, court.claims, court.shifts, court.spellings, court.administration, court.archives, court.finales,
                  court.service, court.secrets, court.convergence, court.succession):
         part()
     return dict(court.broken), court.tried
+
+
+def without_previews(calls):
+    """The ends of the long log at which no site was seen to show a change ahead of it."""
+    ends = {"aboard" if call.site in VESSELS else "ashore" for call in calls if call.op == "previewed" and call.most}
+    return sorted({"aboard", "ashore"} - ends) if "long-log" in calls[0].kinds else []
 
 
 def report(calls):
@@ -505,4 +530,8 @@ def report(calls):
     idle = set(calls[0].nodes) - {call.node for call in calls if call.op == "list" and call.ok}
     if idle and not broken:
         print("could not be tried: nothing was read at", idle)
-    return 1 if broken else 2 if idle else 0
+    if "long-log" in calls[0].kinds:
+        print("most changes previewed at once:", {call.site: call.most for call in calls if call.op == "previewed"})
+    if (ends := without_previews(calls)) and not broken:
+        print("could not be tried: nothing was previewed", " or ".join(ends))
+    return 1 if broken else 2 if idle or ends else 0

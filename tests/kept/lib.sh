@@ -15,7 +15,7 @@ unpack() {
     must tar -C "$T/kept" -xf "$archive"
     for node in "$T"/kept/*-[0-9]; do
         # An upgrade finds its data in place. This file would tell the node that it is a copy.
-        must rm "$node/content/place"
+        must rm -f "$node/content/place"
         must mv "$node" "$(data "${node##*/}")"
     done
 }

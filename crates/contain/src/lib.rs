@@ -68,10 +68,15 @@ impl Worker {
                 break fault;
             }
         };
-        // Work that comes outside within this time unwinds, and leaks nothing.
-        if result.recv_timeout(TICK).is_err() {
-            watch.stop_threads();
-            self.0 = None;
+        // Work that comes outside before it has run for this long unwinds, and leaks nothing. A full stack unwinds slowly.
+        let mut grace = if fault == Fault::Overflow { patience } else { TICK };
+        while result.recv_timeout(TICK).is_err() {
+            grace = grace.saturating_sub(watch.time_run().min(TICK));
+            if grace.is_zero() || watch.is_asleep() {
+                watch.stop_threads();
+                self.0 = None;
+                break;
+            }
         }
         Err(fault)
     }
@@ -158,6 +163,23 @@ mod tests {
         assert_eq!(fault_of(move |watch| _ = recurse(&|| visit(watch))), (Fault::Overflow, false));
         assert_eq!(fault_of(move |watch| spin(&|| visit(watch))).0, Fault::Endless);
         drop(SHARED.lock());
+    }
+
+    #[test]
+    fn work_that_is_slow_to_unwind_keeps_its_thread() {
+        struct Slow;
+        impl Drop for Slow {
+            fn drop(&mut self) {
+                let began = Instant::now();
+                while began.elapsed() < 6 * TICK {}
+            }
+        }
+        let mut worker = Worker::default();
+        let outcome = worker.run(100 * PATIENCE, |watch| {
+            let _slow = Slow;
+            recurse(&|| watch.outside(|| ()))
+        });
+        assert_eq!((outcome, worker.is_lost()), (Err(Fault::Overflow), false));
     }
 
     #[test]

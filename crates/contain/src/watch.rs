@@ -130,15 +130,9 @@ impl Watch {
     /// Counts up to `tick` against the work, and gives it up if it has failed. However long it was since the
     /// last look, no more counts: this machine may have been paused.
     pub(crate) fn look(&self, tick: Duration, patience: Duration) -> Option<Fault> {
-        let (mut threads, mut ran) = (self.threads.lock(), Duration::ZERO);
-        for (thread, before) in threads.iter_mut() {
-            let now = thread.processor_time();
-            ran = ran.max(now.saturating_sub(before.replace(now).unwrap_or(now)));
-        }
+        let ran = self.time_run().min(tick);
         // Pure work has nothing to wait for, so one that sleeps is stuck.
-        let waits_for_nothing =
-            self.outside.load(Relaxed) == 0 && threads.iter().all(|(it, _)| it.is_asleep());
-        let ran = if waits_for_nothing && !threads.is_empty() { tick } else { ran.min(tick) };
+        let ran = if self.outside.load(Relaxed) == 0 && self.is_asleep() { tick } else { ran };
         let stalled = Duration::from_micros(self.stalled_us.fetch_add(ran.as_micros() as u64, Relaxed));
         if stalled > patience / 4 {
             self.seen.get_or_init(|| Vec::from_iter((0..SEEN_WORDS).map(|_| AtomicU64::new(0))));
@@ -146,6 +140,22 @@ impl Watch {
         let fault = self.fault().or((stalled > patience).then_some(Fault::Endless))?;
         self.flags.is_given_up.store(true, Relaxed);
         Some(fault)
+    }
+
+    /// The most processor time that any of its threads has used since the last call.
+    pub(crate) fn time_run(&self) -> Duration {
+        let mut ran = Duration::ZERO;
+        for (thread, before) in self.threads.lock().iter_mut() {
+            let now = thread.processor_time();
+            ran = ran.max(now.saturating_sub(before.replace(now).unwrap_or(now)));
+        }
+        ran
+    }
+
+    /// Whether it has threads, and none of them wants a processor or a disk.
+    pub(crate) fn is_asleep(&self) -> bool {
+        let threads = self.threads.lock();
+        !threads.is_empty() && threads.iter().all(|(it, _)| it.is_asleep())
     }
 
     /// Puts the threads that are inside to sleep for good.

@@ -10,9 +10,12 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
+use std::ops::Range;
+use std::time::Instant;
 
 use hawser_model::Content;
 
+use crate::assembled::{self, Beginning};
 use crate::blob::Node;
 use crate::cut::{MAX_CHUNK_BYTES, MIN_CHILDREN, MIN_CHUNK_BYTES};
 use crate::hint::{Base, Bearing};
@@ -23,7 +26,7 @@ use crate::{Blob, BlobId, Checked, Error, Hint, Pin, Purpose, Result, Store};
 const LIST_COST_BYTES: u64 = 8 << 10;
 
 /// How far each level is asked for ahead of the one below, so that the link does not idle while a list comes.
-const LEAD_BYTES: i128 = 48 << 20;
+const LEAD_BYTES: i128 = 192 << 20;
 
 /// Only a list that stands for as much as an honest one must gets a lead. Otherwise millions of tiny ones
 /// could come before the first chunk, and wait in memory.
@@ -65,6 +68,11 @@ pub struct Assembly {
     /// The sum over the needs in [`State::Requested`].
     requested: Requested,
     base: Option<Base>,
+    beginning: Option<Beginning>,
+    /// See [`Self::hold_back`], and what has left `wanted` on that account.
+    held_ranges: Vec<Range<u64>>,
+    held: Vec<Reverse<(i128, BlobId)>>,
+    finished_lists: Vec<BlobId>,
 }
 
 #[derive(Default)]
@@ -165,6 +173,10 @@ impl Assembly {
             wanted,
             requested,
             base: None,
+            beginning: (size >= Some(assembled::LEAST_BYTES)).then(|| (Instant::now(), store.0.packs.end())),
+            held_ranges: Vec::new(),
+            held: Vec::new(),
+            finished_lists: Vec::new(),
         }
     }
 
@@ -176,6 +188,12 @@ impl Assembly {
         }
         self.base = Some(base);
         self
+    }
+
+    /// Until the next call, requests nothing that lies wholly within one of these ranges of the file.
+    pub fn hold_back(&mut self, ranges: Vec<Range<u64>>) {
+        self.held_ranges = ranges;
+        self.wanted.extend(self.held.drain(..));
     }
 
     /// Stops giving hints, as when the earlier version cannot be read.
@@ -208,6 +226,11 @@ impl Assembly {
         missing.filter_map(|need| need.size).fold(0, u64::saturating_add)
     }
 
+    /// The lists that have been stored since the last call, children first, but for the top of the file.
+    pub fn take_finished_lists(&mut self) -> Vec<BlobId> {
+        std::mem::take(&mut self.finished_lists)
+    }
+
     /// Whether nothing more is needed.
     pub fn is_complete(&self) -> bool {
         self.needs.is_empty()
@@ -227,8 +250,13 @@ impl Assembly {
     pub fn request(&mut self, max_blobs: usize, max_bytes: u64) -> Vec<BlobId> {
         let (mut ids, mut bytes) = (Vec::new(), 0);
         while ids.len() < max_blobs && bytes < max_bytes && self.requested.lists < MAX_REQUESTED_LISTS {
-            let Some(Reverse((_, id))) = self.wanted.pop() else { break };
+            let Some(next @ Reverse((_, id))) = self.wanted.pop() else { break };
             if let Some(need @ Need { state: State::Wanted, .. }) = self.needs.get_mut(&id) {
+                let end = need.offset.saturating_add(need.size.unwrap_or(u64::MAX));
+                if self.held_ranges.iter().any(|range| range.start <= need.offset && end <= range.end) {
+                    self.held.push(next);
+                    continue;
+                }
                 self.requested.shift(need, State::Requested);
                 bytes += need.cost_bytes();
                 ids.push(id);
@@ -283,13 +311,16 @@ impl Assembly {
     }
 
     /// Like [`Self::accept`], for a blob that has been hashed already.
-    pub fn accept_checked(&mut self, Checked { blob, node }: &Checked) -> Result<()> {
+    pub fn accept_checked(&mut self, Checked { blob, node, pin }: &Checked) -> Result<()> {
         let Some(need) = self.awaited(blob.id) else { return Ok(()) };
         self.store.keep_pace()?;
         if need.size.is_some_and(|size| size != node.size())
             || need.level.is_some_and(|at| at != node.level())
         {
             return Err(Error::Invalid { blob: blob.id, reason: "it does not fit its place in the file" });
+        }
+        if pin.is_some() {
+            return self.stored(blob.id);
         }
         let Node::List(list) = node else { return self.store_upward(blob, node) };
         let (bearing, mut end) = (need.bearing, need.offset);
@@ -355,6 +386,7 @@ impl Assembly {
             self.needs.entry(blob.id).and_modify(|need| _ = self.requested.shift(need, State::Requested));
             return Err(error);
         }
+        self.finished_lists.extend((blob.level > 0 && blob.id != self.pin.id()).then_some(blob.id));
         self.stored(blob.id)
     }
 
@@ -380,6 +412,7 @@ impl Assembly {
 
     /// The pin to keep until the tree names the content. The blobs still need [`Store::sync`].
     pub fn finish(self) -> Pin {
+        self.beginning.inspect(|&beginning| self.store.0.assembled.note(self.pin.id(), beginning));
         self.pin
     }
 }

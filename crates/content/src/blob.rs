@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
 use crate::cut::MAX_CHUNK_BYTES;
-use crate::list::List;
+use crate::list::{Child, List};
 use crate::{Error, Result};
 
 /// The most bytes in a blob, compressed or not.
@@ -95,18 +95,41 @@ impl Nameless {
 pub struct Checked {
     pub(crate) blob: Blob,
     pub(crate) node: Node,
+    /// If [`crate::Store::put_chunks`] has stored it.
+    pub(crate) pin: Option<crate::Pin>,
 }
 
 impl Checked {
     /// Checks `plain` against `id`, and compresses it.
     pub(crate) fn seal(id: BlobId, level: u8, plain: Bytes) -> Result<Self> {
         let node = Node::check(id, level, plain.clone())?;
-        Ok(Self { blob: Blob::seal_shared(id, level, &plain), node })
+        Ok(Self { blob: Blob::seal_shared(id, level, &plain), node, pin: None })
     }
 
     /// As it is stored and sent.
     pub fn blob(&self) -> &Blob {
         &self.blob
+    }
+
+    /// How many of the file's bytes it stands for.
+    pub fn size(&self) -> u64 {
+        self.node.size()
+    }
+
+    /// 0 for a chunk, and one more than its children's for a list.
+    pub fn level(&self) -> u8 {
+        self.node.level()
+    }
+
+    /// The file's bytes, if it is a chunk.
+    pub fn chunk(&self) -> Option<&[u8]> {
+        if let Node::Chunk(bytes) = &self.node { Some(bytes) } else { None }
+    }
+
+    /// The parts of the file that a list names, in order.
+    pub fn children(&self) -> impl Iterator<Item = Content> {
+        let children = if let Node::List(list) = &self.node { list.children() } else { &[] };
+        children.iter().map(|&child| child.into())
     }
 }
 
@@ -154,6 +177,24 @@ thread_local! {
 }
 
 impl Blob {
+    /// Zero for a chunk. A list is one above its children.
+    pub fn level(&self) -> u8 {
+        self.level
+    }
+
+    /// A chunk, and what it stands for. This and [`Self::of_children`] let tests and benchmarks build trees of any shape.
+    pub fn of_bytes(plain: &[u8]) -> (Self, Content) {
+        let id = BlobId::of(0, plain);
+        (Self::seal(id, 0, plain), Child { id, size: plain.len() as u64 }.into())
+    }
+
+    /// A list, and what it stands for.
+    pub fn of_children(level: u8, children: &[Content]) -> (Self, Content) {
+        let plain = List::encode(&Vec::from_iter(children.iter().map(|&child| Child::from(child))));
+        let (id, size) = (BlobId::of(level, &plain), children.iter().map(|child| child.size).sum());
+        (Self::seal(id, level, &plain), Child { id, size }.into())
+    }
+
     /// What is stored in place of a chunk that no node can read, so that the lists above it can be. It
     /// reads as damaged, until a good copy replaces it.
     pub(crate) fn stand_in(id: BlobId) -> Self {
@@ -213,7 +254,7 @@ impl Blob {
 
     /// Checks it against its name, once and for all.
     pub fn check(self) -> Result<Checked> {
-        Ok(Checked { node: self.open()?, blob: self })
+        Ok(Checked { node: self.open()?, blob: self, pin: None })
     }
 
     /// The most that it can take when it is not compressed.

@@ -4,6 +4,7 @@ use fastcdc::v2020::FastCDC;
 
 use crate::BlobId;
 
+/// Only a file's last chunk is shorter.
 pub const MIN_CHUNK_BYTES: usize = 16 << 10;
 const AVERAGE_CHUNK_BYTES: usize = 64 << 10;
 pub const MAX_CHUNK_BYTES: usize = 256 << 10;

@@ -6,25 +6,16 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::path::Path;
 
 use crate::RemoteOptions;
+use crate::layout::{self, Kind, Layout};
 use crate::record::{self, PackId, Position};
-use crate::remote::{parse_stub, stub_path};
 
 pub(crate) struct Forgotten {
     pub pack: PackId,
     length: u64,
     /// This disk has a pack of that number, with records that the bucket's lacks.
     has_namesake: bool,
-}
-
-fn name(pack: PackId) -> String {
-    format!("{:010}.pack", pack.0)
-}
-
-fn parse_name(name: &str) -> Option<PackId> {
-    name.strip_suffix(".pack")?.parse().ok().map(PackId)
 }
 
 /// Whether one copy of `pack` has a sound record that the `other` lacks.
@@ -36,18 +27,19 @@ pub(crate) fn has_more(pack: PackId, copy: Vec<u8>, other: &[u8]) -> bool {
     })
 }
 
-pub(crate) fn find(options: &RemoteOptions, dir: &Path) -> io::Result<Vec<Forgotten>> {
+pub(crate) fn find(options: &RemoteOptions, layout: &Layout) -> io::Result<Vec<Forgotten>> {
     let (prefix, mut found) = (format!("{}/", options.prefix), Vec::new());
     for (key, length) in options.bucket.list(&prefix)? {
-        let Some(pack) = key.strip_prefix(&prefix).and_then(parse_name) else { continue };
-        let (is_forgotten, has_namesake) = match fs::read(dir.join(name(pack))) {
+        let Some((pack, Kind::Pack)) = key.strip_prefix(&prefix).and_then(layout::parse) else { continue };
+        let (is_forgotten, has_namesake) = match fs::read(layout.path(pack, Kind::Pack)) {
             Ok(here) => {
                 let there = options.bucket.get(&key, None)?.unwrap_or_default();
                 (has_more(pack, there.clone(), &here), has_more(pack, here, &there))
             }
-            Err(error) => {
-                (error.kind() == ErrorKind::NotFound && !stub_path(dir, pack, length).exists(), false)
-            }
+            Err(error) => (
+                error.kind() == ErrorKind::NotFound && !layout.path(pack, Kind::Stub(length)).exists(),
+                false,
+            ),
         };
         found.extend(is_forgotten.then_some(Forgotten { pack, length, has_namesake }));
     }
@@ -56,37 +48,36 @@ pub(crate) fn find(options: &RemoteOptions, dir: &Path) -> io::Result<Vec<Forgot
 
 /// Gives each a stub. A namesake moves to a number above `used` and all others. The caller must index anew
 /// from the first of them on.
-pub(crate) fn take_in(found: &[Forgotten], dir: &Path, used: PackId) -> io::Result<()> {
-    let Some(mut last) = found.iter().map(|it| it.pack.max(used)).max() else { return Ok(()) };
-    for entry in fs::read_dir(dir)? {
-        let name = entry?.file_name().into_string().unwrap_or_default();
-        last = last.max(parse_name(&name).or(parse_stub(&name).map(|(pack, _)| pack)).unwrap_or_default());
-    }
+pub(crate) fn take_in(found: &[Forgotten], layout: &Layout, used: PackId) -> io::Result<()> {
+    let Some(highest) = found.iter().map(|it| it.pack.max(used)).max() else { return Ok(()) };
+    let mut last = layout.files()?.into_iter().map(|(pack, _)| pack).fold(highest, PackId::max);
     for &Forgotten { pack, length, has_namesake } in found {
         tracing::warn!(pack = pack.0, "taking in a pack that the bucket has and this disk had forgotten");
         if has_namesake {
             last.0 += 1;
-            copy(dir, pack, last)?;
+            copy(layout, pack, last)?;
         }
+        layout.prepare(pack);
         // The file goes first: beside it, a stub would say that the bucket has the same records.
-        match fs::remove_file(dir.join(name(pack))) {
+        match fs::remove_file(layout.path(pack, Kind::Pack)) {
             Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-            _ => File::create(stub_path(dir, pack, length))?.sync_all()?,
+            _ => File::create(layout.path(pack, Kind::Stub(length)))?.sync_all()?,
         }
-        File::open(dir)?.sync_all()?;
+        layout.sync(pack)?;
     }
     Ok(())
 }
 
 /// A record's checksum covers its place, so each is written anew.
-fn copy(dir: &Path, from: PackId, to: PackId) -> io::Result<()> {
-    let (records, mut bytes) = (fs::read(dir.join(name(from)))?, Vec::new());
+fn copy(layout: &Layout, from: PackId, to: PackId) -> io::Result<()> {
+    let (records, mut bytes) = (fs::read(layout.path(from, Kind::Pack))?, Vec::new());
     for (_, blob) in record::scan(records.into(), Position { pack: from, offset: 0 }) {
         bytes.extend(record::header(&blob, Position { pack: to, offset: bytes.len() as u32 }));
         bytes.extend_from_slice(&blob.data);
     }
-    let path = dir.join(name(to));
+    layout.prepare(to);
+    let path = layout.path(to, Kind::Pack);
     let written = File::create(&path).and_then(|mut file| file.write_all(&bytes).and(file.sync_all()));
     written.inspect_err(|_| drop(fs::remove_file(&path)))?;
-    File::open(dir)?.sync_all()
+    layout.sync(to)
 }

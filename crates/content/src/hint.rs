@@ -51,6 +51,11 @@ pub struct Described {
 }
 
 impl Hint {
+    /// The name of the version that it points into.
+    pub fn base_id(&mut self) -> &mut [u8; 32] {
+        &mut self.base.id.0
+    }
+
     /// Whether it is no larger than an honest one.
     pub fn is_bounded(&self) -> bool {
         self.ranges.len() <= MAX_RANGES

@@ -4,6 +4,7 @@
 //! before which every record has been indexed. So the index needs no flush of its own. A crash can
 //! only cut it back to an earlier checkpoint, and the packs say what came after.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 
 use fjall::config::{CompressionPolicy, PartitioningPolicy};
@@ -52,6 +53,12 @@ impl Index {
         self.blobs.get(id.0)?.map(|value| decode(&value)).transpose()
     }
 
+    /// Up to two of the names with this [prefix](BlobId::prefix).
+    pub fn with_prefix(&self, prefix: u64) -> fjall::Result<Vec<BlobId>> {
+        let keys = self.blobs.prefix(prefix.to_le_bytes()).take(2).map(|entry| entry.key());
+        keys.filter_map(|key| key.map(|key| key[..].try_into().ok().map(BlobId)).transpose()).collect()
+    }
+
     /// At least the number of entries.
     pub fn rough_len(&self) -> usize {
         self.blobs.approximate_len()
@@ -84,11 +91,16 @@ impl Index {
         self.database.persist(PersistMode::SyncData)
     }
 
-    /// Up to `limit` entries, in order, that come after `after`.
-    pub fn page(&self, after: Option<BlobId>, limit: usize) -> fjall::Result<Vec<(BlobId, Location)>> {
-        let from = after.map_or(Vec::new(), |id| [&id.0[..], &[0]].concat());
-        let mut page = Vec::new();
-        for entry in self.blobs.range(from..) {
+    /// Up to `limit` entries, in order, that come after `after` and begin with one of `first_bytes`.
+    pub fn page(
+        &self,
+        first_bytes: &RangeInclusive<u8>,
+        after: Option<BlobId>,
+        limit: usize,
+    ) -> fjall::Result<Vec<(BlobId, Location)>> {
+        let from = after.map_or(vec![*first_bytes.start()], |id| [&id.0[..], &[0]].concat());
+        let (to, mut page) = ([&[*first_bytes.end()][..], &[u8::MAX; 32]].concat(), Vec::new());
+        for entry in self.blobs.range(from..to) {
             let (key, value) = entry.into_inner()?;
             if let Ok(id) = key[..].try_into() {
                 page.push((BlobId(id), decode(&value)?));

@@ -15,11 +15,16 @@
 //!
 //! Every call blocks, and may be made from any thread. `docs/content.md` tells the whole story.
 
+mod assembled;
 mod assembly;
 mod blob;
+mod bookmark;
 mod bulk;
+mod crew;
 mod cut;
+mod damage;
 mod delta;
+mod disk;
 mod edit;
 mod error;
 mod fence;
@@ -27,10 +32,12 @@ mod flush;
 mod forgotten;
 mod hint;
 mod index;
+mod inflow;
+mod layout;
 mod list;
-mod marks;
 mod offload;
 mod packs;
+mod piece;
 mod pin;
 mod read;
 mod reclaim;
@@ -46,16 +53,18 @@ mod writer;
 pub use assembly::Assembly;
 pub use blob::{Blob, BlobId, Checked, MAX_BLOB_BYTES, Nameless};
 pub use bulk::{Chunks, Cutter};
+pub use cut::MIN_CHUNK_BYTES;
 pub use delta::Delta;
 pub use edit::Patch;
 pub use error::{Error, Result};
 pub use fence::{BucketAccess, mark_as_copy};
 pub use hint::{Described, Hint};
 pub use offload::Stay;
+pub use piece::{CheckedPiece, PackPiece};
 pub use pin::Pin;
 pub use reclaim::{Effort, Waste};
 pub use remote::{Bucket, BucketState, RemoteOptions};
-pub use scrub::Scrubbed;
+pub use scrub::{ScrubPlace, Scrubbed};
 pub use space::{Purpose, Space};
 pub use store::{Options, Store};
 pub use writer::{Saved, Writer};
@@ -65,7 +74,12 @@ pub fn is_final(path: &std::path::Path) -> bool {
     path.extension().is_some_and(|extension| extension == "pack")
 }
 
-/// Whether a path within a store only takes up room, or is its node's note of where the store is, so that a copy needs none of it.
+/// Whether a path within a store only takes up room, saves time, or is its node's note of where the store is, so that a copy needs none of it.
 pub fn is_padding(path: &std::path::Path) -> bool {
-    path.starts_with("ballast") || path.starts_with("place")
+    ["ballast", "place", bookmark::DIR, reclaim::outline::DIR].iter().any(|dir| path.starts_with(dir))
+}
+
+/// Whether a file, or a part of one, is a run of zeros that every store has without keeping it.
+pub fn is_hole(content: hawser_model::Content) -> bool {
+    list::zeros(content.into()).is_some()
 }

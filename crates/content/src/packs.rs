@@ -9,19 +9,21 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use hawser_reserve::{Ballast, is_full};
 use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 
+use crate::disk::{is_lost_data, read_around_bad_sectors, read_in_passing, write_out};
+use crate::layout::{Kind, Layout};
 use crate::record::{self, Location, PackId, Position};
-use crate::remote::{self, Remote};
-use crate::{Blob, BlobId, BucketState, Error, RemoteOptions};
+use crate::remote::Remote;
+use crate::{Blob, BlobId, BucketState, Error, PackPiece, RemoteOptions};
 
 const MAX_OPEN_FILES: usize = 128;
-const SECTOR_BYTES: u64 = 4096;
 
 pub struct Packs {
-    dir: PathBuf,
+    layout: Arc<Layout>,
     pack_bytes: u32,
     existing: RwLock<BTreeSet<PackId>>,
     /// See [`Self::is_unread`].
@@ -30,6 +32,8 @@ pub struct Packs {
     pub remote: Option<Remote>,
     /// Held while a pack is moved to the bucket, or deleted.
     moving: Mutex<()>,
+    /// Held while a piece is read, so that a spinning disk does not seek between several.
+    passing: Mutex<()>,
     open: Cache<PackId, Arc<File>>,
     tail: Mutex<Tail>,
     /// What has been appended and is not yet in the index. The store flushes to keep it small.
@@ -44,8 +48,8 @@ struct Tail {
     end: Position,
     /// Packs that have been closed since the last flush.
     unflushed: Vec<Arc<File>>,
-    /// A pack has been made since the last flush, so the directory needs one too.
-    has_new_pack: bool,
+    /// The directories of the packs that have been made since the last flush.
+    unflushed_dirs: BTreeSet<PathBuf>,
     unindexed_bytes: u64,
     /// After a failed flush the kernel may have dropped pages and will not say so twice.
     failed: bool,
@@ -74,19 +78,18 @@ pub struct Unindexed {
 impl Packs {
     /// Opens the packs in `dir`. New ones are numbered above `used`, and above all that exist.
     pub fn open(
-        dir: PathBuf,
+        layout: Arc<Layout>,
         pack_bytes: u32,
         used: PackId,
         remote: Option<RemoteOptions>,
     ) -> crate::Result<Self> {
         let (mut existing, mut unread, mut stubs) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
-        for entry in fs::read_dir(&dir)? {
-            let name = entry?.file_name().into_string().unwrap_or_default();
-            let number =
-                |suffix| name.strip_suffix(suffix).and_then(|number| number.parse().ok()).map(PackId);
-            existing.extend(number(".pack"));
-            unread.extend(number(".unread"));
-            stubs.extend(remote::parse_stub(&name));
+        for (pack, kind) in layout.files()? {
+            match kind {
+                Kind::Pack => _ = existing.insert(pack),
+                Kind::Unread => _ = unread.insert(pack),
+                Kind::Stub(length) => _ = stubs.insert(pack, length),
+            }
         }
         // After a crash a pack may have its stub already. It is moved once more.
         stubs.retain(|pack, _| !existing.contains(pack));
@@ -97,9 +100,10 @@ impl Packs {
         let last = existing.last().map_or(used, |&last| last.max(used));
         let end = Position { pack: PackId(last.0 + 1), offset: 0 };
         Ok(Self {
-            remote: remote.map(|options| Remote::new(options, &dir, stubs)).transpose()?,
+            remote: remote.map(|options| Remote::new(options, layout.clone(), stubs)).transpose()?,
             moving: Mutex::default(),
-            dir,
+            layout,
+            passing: Mutex::default(),
             pack_bytes,
             existing: RwLock::new(existing),
             unread: RwLock::new(unread),
@@ -109,7 +113,7 @@ impl Packs {
                 begun: Instant::now(),
                 end,
                 unflushed: Vec::new(),
-                has_new_pack: false,
+                unflushed_dirs: BTreeSet::new(),
                 unindexed_bytes: 0,
                 failed: false,
             }),
@@ -118,7 +122,7 @@ impl Packs {
     }
 
     fn path(&self, pack: PackId) -> PathBuf {
-        self.dir.join(format!("{:010}.pack", pack.0))
+        self.layout.path(pack, Kind::Pack)
     }
 
     /// Appends a few blobs, side by side. It never waits for a flush.
@@ -141,8 +145,10 @@ impl Packs {
     }
 
     fn begin(&self, tail: &mut Tail, make: impl FnOnce(&Path) -> io::Result<File>) -> io::Result<Arc<File>> {
+        self.layout.prepare(tail.end.pack);
         let file = make(&self.path(tail.end.pack))?;
-        (tail.has_new_pack, tail.begun) = (true, Instant::now());
+        tail.unflushed_dirs.extend(self.layout.dirs_of(tail.end.pack));
+        tail.begun = Instant::now();
         self.existing.write().insert(tail.end.pack);
         Ok(Arc::clone(tail.file.insert(Arc::new(file))))
     }
@@ -185,20 +191,26 @@ impl Packs {
     /// Makes all that has been appended durable, without holding up further appends, and returns how
     /// far that is. One thread at a time may call it.
     pub fn flush(&self) -> io::Result<Position> {
-        // Opened first: running out of descriptors is no failed flush.
-        let mut dir = None;
         let mut tail = self.tail.lock();
         tail.check()?;
-        if tail.has_new_pack {
-            (dir, tail.has_new_pack) = (Some(File::open(&self.dir)?), false);
-        }
+        // Opened first: running out of descriptors is no failed flush.
+        let dirs: Vec<_> = tail.unflushed_dirs.iter().map(File::open).collect::<io::Result<_>>()?;
+        tail.unflushed_dirs.clear();
         let files: Vec<_> =
             std::mem::take(&mut tail.unflushed).into_iter().chain(tail.file.clone()).collect();
         let through = tail.end;
         drop(tail);
         let result = files.iter().try_for_each(|file| file.sync_data());
-        let result = result.and_then(|()| dir.map_or(Ok(()), |dir| dir.sync_all()));
+        let result = result.and_then(|()| dirs.iter().try_for_each(File::sync_all));
         result.inspect_err(|_| self.tail.lock().failed = true).map(|()| through)
+    }
+
+    /// Hands so many bytes to the disk, and waits until it has taken them. A failure is left for the next flush to find.
+    pub fn write_out(&self, from: Position, bytes: usize) {
+        // A failed write is reported once to each open file, so this must not be the one that is flushed.
+        if let Ok(file) = File::open(self.path(from.pack)) {
+            write_out(&file, from.offset, bytes as u32);
+        }
     }
 
     pub fn unindexed(&self) -> Unindexed {
@@ -210,6 +222,11 @@ impl Packs {
     /// Where `id` is, if it was appended too lately to be in the index.
     pub fn recent(&self, id: BlobId) -> Option<Location> {
         self.recent.read().get(&id).copied()
+    }
+
+    /// The names of some of the records that are not in the index yet.
+    pub fn recent_names(&self, is_wanted: impl Fn(&BlobId) -> bool) -> Vec<BlobId> {
+        self.recent.read().keys().copied().filter(is_wanted).collect()
     }
 
     /// Notes that the index now has them.
@@ -282,7 +299,7 @@ impl Packs {
         let (bytes, is_whole) = match File::open(self.path(from.pack)) {
             Ok(file) => {
                 hawser_reserve::forget_cache(&file)?;
-                read_around_bad_sectors(&file, from.offset.into())?
+                read_around_bad_sectors(&file, from.offset.into()..u64::MAX)?
             }
             Err(error) => {
                 let mut bytes =
@@ -294,8 +311,37 @@ impl Packs {
         Ok((record::scan(bytes.into(), from), is_whole))
     }
 
+    /// Each piece of the first `length` bytes of a pack, with what there is within its reach. It may wait for the bucket.
+    pub fn read_pieces(
+        &self,
+        pack: PackId,
+        length: u32,
+    ) -> impl Iterator<Item = (PackPiece, io::Result<Bytes>)> {
+        let mut object = None;
+        let mut from_bucket = move |reach: Range<u64>| {
+            let fetch = || self.remote_of(pack).and_then(|remote| remote.get(pack, None));
+            let whole = object.get_or_insert_with(|| Bytes::from(fetch().unwrap_or_default()));
+            whole.slice(whole.len().min(reach.start as usize)..whole.len().min(reach.end as usize))
+        };
+        PackPiece::all_of(pack, length).map(move |piece| {
+            (
+                piece,
+                self.read_local_piece(piece).map(|local| local.unwrap_or_else(|| from_bucket(piece.reach()))),
+            )
+        })
+    }
+
+    /// `None` if this disk does not have the pack.
+    pub fn read_local_piece(&self, piece: PackPiece) -> io::Result<Option<Bytes>> {
+        let _alone = self.passing.lock();
+        match read_in_passing(&self.path(piece.pack()), piece.reach()) {
+            Err(error) if is_lost_data(&error) => Ok(None),
+            read => read.map(Some),
+        }
+    }
+
     fn unread_mark(&self, pack: PackId) -> PathBuf {
-        self.path(pack).with_extension("unread")
+        self.layout.path(pack, Kind::Unread)
     }
 
     /// Whether the index may lack records of `pack` because of a read error. It is then kept, and each start scans it.
@@ -313,7 +359,7 @@ impl Packs {
         let mut known = self.unread.write();
         for &pack in unread.difference(&known) {
             File::create(self.unread_mark(pack))?;
-            File::open(&self.dir)?.sync_all()?;
+            self.layout.sync(pack)?;
         }
         known.extend(&unread);
         persist()?;
@@ -351,6 +397,21 @@ impl Packs {
 
     pub fn list(&self) -> Vec<PackId> {
         self.existing.read().iter().copied().collect()
+    }
+
+    pub fn first_from(&self, pack: PackId) -> Option<PackId> {
+        self.existing.read().range(pack..).next().copied()
+    }
+
+    /// Where its number lies between the first pack's and the last's.
+    pub fn percent_before(&self, pack: PackId) -> u8 {
+        let existing = self.existing.read();
+        let [first, last] = [existing.first(), existing.last()].map(|it| it.unwrap_or(&pack).0);
+        (u64::from(pack.0.clamp(first, last) - first) * 100 / (u64::from(last - first) + 1)) as u8
+    }
+
+    pub fn rough_bytes(&self) -> u64 {
+        self.existing.read().len() as u64 * u64::from(self.pack_bytes)
     }
 
     /// The first of the latest packs, all of which were written to in the last `period`.
@@ -426,29 +487,4 @@ fn write_all_at(file: &File, mut parts: &mut [IoSlice], mut offset: u64) -> io::
         offset += count as u64;
     }
     Ok(())
-}
-
-/// The file from `offset` on, leaving a gap for each sector that cannot be read, and whether there was none such.
-fn read_around_bad_sectors(file: &File, mut offset: u64) -> io::Result<(Vec<u8>, bool)> {
-    let mut bytes = vec![0; file.metadata()?.len().saturating_sub(offset) as usize];
-    if file.read_exact_at(&mut bytes, offset).is_ok() {
-        return Ok((bytes, true));
-    }
-    let (mut rest, mut is_whole) = (&mut bytes[..], true);
-    while !rest.is_empty() {
-        let length = rest.len().min((SECTOR_BYTES - offset % SECTOR_BYTES) as usize);
-        let (sector, later) = rest.split_at_mut(length);
-        match file.read_exact_at(sector, offset) {
-            Err(error) if is_lost_data(&error) => is_whole = false,
-            other => other?,
-        }
-        (rest, offset) = (later, offset + length as u64);
-    }
-    Ok((bytes, is_whole))
-}
-
-/// A missing or short file, or a bad sector: another copy of the blob is the cure for each.
-fn is_lost_data(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof)
-        || error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error())
 }

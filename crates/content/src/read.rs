@@ -1,7 +1,7 @@
 //! Reading a file through its tree.
 
 use std::collections::HashSet;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use hawser_model::Content;
 
@@ -135,6 +135,28 @@ impl Store {
         base: Option<Content>,
         limit: usize,
     ) -> Result<Option<Vec<BlobId>>> {
+        let Some(mut found) = self.placed_beyond(content, base, limit)? else { return Ok(None) };
+        found.sort_by_key(|at| at.level);
+        Ok(Some(found.iter().map(|at| at.child.id).collect()))
+    }
+
+    /// The chunks among [`Self::blobs_beyond`], in order, each with its first place in the file.
+    pub fn chunks_beyond(
+        &self,
+        content: Content,
+        base: Option<Content>,
+        limit: usize,
+    ) -> Result<Option<impl Iterator<Item = (Range<u64>, BlobId)> + use<>>> {
+        let chunk = |at: Placed| (at.level == 0).then_some((at.offset..at.end(), at.child.id));
+        Ok(self.placed_beyond(content, base, limit)?.map(|found| found.into_iter().filter_map(chunk)))
+    }
+
+    fn placed_beyond(
+        &self,
+        content: Content,
+        base: Option<Content>,
+        limit: usize,
+    ) -> Result<Option<Vec<Placed>>> {
         let mut found = Vec::new();
         let known = base.and_then(|base| self.blobs(base, limit).ok()).flatten();
         let mut seen = HashSet::<BlobId>::from_iter(known.into_iter().flatten());
@@ -145,8 +167,7 @@ impl Store {
             found.push(at);
             if found.len() > limit { ControlFlow::Break(()) } else { ControlFlow::Continue(Step::Into) }
         })?;
-        found.sort_by_key(|at| at.level);
-        Ok(too_many.is_none().then(|| found.iter().map(|at| at.child.id).collect()))
+        Ok(too_many.is_none().then_some(found))
     }
 
     /// Reads all of `content` from the disk, and returns the blobs that are damaged or missing.

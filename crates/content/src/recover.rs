@@ -4,12 +4,14 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use hawser_reserve::{Ballast, Runway};
 use parking_lot::RwLock;
 
 use crate::blob::Node;
 use crate::index::Index;
+use crate::layout::Layout;
 use crate::packs::Packs;
 use crate::record::{self, Location, PackId, Position};
 use crate::remote::Remote;
@@ -43,9 +45,9 @@ impl Mended {
         let index_dir = dir.join("index");
         let opened = open_existing(&index_dir).and_then(|index| Ok((index.checkpoint()?, index)));
         let used = opened.as_ref().map_or(PackId::default(), |(checkpoint, _)| checkpoint.pack);
-        let packs_dir = dir.join("packs");
+        let layout = Arc::new(Layout::open(dir.join("packs"))?);
         let found = remote.as_ref().and_then(|remote| {
-            let found = forgotten::find(remote, &packs_dir);
+            let found = forgotten::find(remote, &layout);
             found.inspect_err(|error| tracing::warn!(%error, "cannot list the bucket")).ok()
         });
         // Noted before the packs are taken in, so that a crash cannot leave them unindexed.
@@ -61,10 +63,10 @@ impl Mended {
         let knows_all = found.is_some_and(|found| {
             // First, since afterwards nothing shows that another disk has written there.
             let marked = if found.is_empty() { Ok(()) } else { mark_as_copy(dir) };
-            let taken = marked.and_then(|()| forgotten::take_in(&found, &packs_dir, used));
+            let taken = marked.and_then(|()| forgotten::take_in(&found, &layout, used));
             taken.inspect_err(|error| tracing::error!(%error, "cannot take in the bucket's packs")).is_ok()
         });
-        let packs = Packs::open(packs_dir, pack_bytes, used, remote)?;
+        let packs = Packs::open(layout, pack_bytes, used, remote)?;
         packs.remote.iter().filter(|_| knows_all).for_each(Remote::note_all_known);
         let caught_up = opened.and_then(|(checkpoint, index)| {
             catch_up(&index, &packs, checkpoint, Start::Checkpoint).map(|()| index)

@@ -13,7 +13,7 @@ use std::fmt::Debug;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::fence::{BucketAccess, Fence};
 use crate::forgotten;
+use crate::layout::{self, Kind, Layout};
 use crate::record::PackId;
 
 const RETRY: Duration = Duration::from_millis(500);
@@ -76,7 +77,7 @@ pub enum BucketState {
 pub(crate) struct Remote {
     pub options: RemoteOptions,
     pub fence: Fence,
-    dir: PathBuf,
+    layout: Arc<Layout>,
     next_listing: Mutex<Instant>,
     lengths: RwLock<BTreeMap<PackId, u64>>,
     state: Mutex<BucketState>,
@@ -86,23 +87,16 @@ pub(crate) struct Remote {
     last_missed: Mutex<Option<PackId>>,
 }
 
-/// The pack and length that a file's name stands for, if it is a stub.
-pub(crate) fn parse_stub(name: &str) -> Option<(PackId, u64)> {
-    let (pack, length) = name.strip_suffix(".remote")?.split_once('.')?;
-    Some((PackId(pack.parse().ok()?), length.parse().ok()?))
-}
-
-pub(crate) fn stub_path(dir: &Path, pack: PackId, length: u64) -> PathBuf {
-    dir.join(format!("{:010}.{length}.remote", pack.0))
-}
-
 impl Remote {
-    /// For the packs in `dir`.
-    pub fn new(options: RemoteOptions, dir: &Path, lengths: BTreeMap<PackId, u64>) -> io::Result<Self> {
+    pub fn new(
+        options: RemoteOptions,
+        layout: Arc<Layout>,
+        lengths: BTreeMap<PackId, u64>,
+    ) -> io::Result<Self> {
         Ok(Self {
-            fence: Fence::new(options.clone(), dir.parent().unwrap_or(dir))?,
+            fence: Fence::new(options.clone(), layout.top().parent().unwrap_or(layout.top()))?,
             options,
-            dir: dir.to_owned(),
+            layout,
             next_listing: Instant::now().into(),
             lengths: lengths.into(),
             state: BucketState::Up.into(),
@@ -137,11 +131,11 @@ impl Remote {
     }
 
     pub fn stub(&self, pack: PackId) -> Option<PathBuf> {
-        self.length(pack).map(|length| stub_path(&self.dir, pack, length))
+        self.length(pack).map(|length| self.layout.path(pack, Kind::Stub(length)))
     }
 
     fn key(&self, pack: PackId) -> String {
-        format!("{}/{:010}.pack", self.options.prefix, pack.0)
+        format!("{}/{}", self.options.prefix, layout::name(pack, Kind::Pack))
     }
 
     /// Asks once. `None` if the bucket has lost it.
@@ -175,7 +169,7 @@ impl Remote {
     fn check_all_known(&self) -> io::Result<()> {
         let mut has_forgotten = self.has_forgotten.lock();
         if has_forgotten.is_none() {
-            *has_forgotten = Some(!forgotten::find(&self.options, &self.dir)?.is_empty());
+            *has_forgotten = Some(!forgotten::find(&self.options, &self.layout)?.is_empty());
             if *has_forgotten == Some(true) {
                 tracing::error!("{RESTART}");
             }
@@ -223,9 +217,9 @@ impl Remote {
         };
         self.note(copy())?;
         *self.state.lock() = BucketState::Up;
-        let stub = stub_path(&self.dir, pack, bytes.len() as u64);
+        let stub = self.layout.path(pack, Kind::Stub(bytes.len() as u64));
         File::create(&stub)?.sync_all()?;
-        File::open(&self.dir)?.sync_all()?;
+        self.layout.sync(pack)?;
         self.lengths.write().insert(pack, bytes.len() as u64);
         Ok(())
     }
@@ -246,7 +240,7 @@ impl Remote {
     fn look_for_another_writer(&self) -> io::Result<()> {
         let (mut next, began) = (self.next_listing.lock(), Instant::now());
         if began >= *next {
-            if !forgotten::find(&self.options, &self.dir)?.is_empty() {
+            if !forgotten::find(&self.options, &self.layout)?.is_empty() {
                 self.fence.step_down()?;
             }
             *next = Instant::now() + began.elapsed() * LISTING_REST;

@@ -1,141 +1,144 @@
 //! Reading everything now and then, so that rot is found while there is still a good copy elsewhere.
+//!
+//! A scrub reads the packs from end to end, and notes the stretches that hold no sound blob. Then it reads the index from
+//! end to end. **Only the entries that point into such a stretch, or past the end of their pack, are read one by one,** and so is
+//! one for each pack, in case the whole file is another. So a torn record that nothing needs is no damage, and a pack that has gone is.
 
-use std::collections::HashSet;
-use std::ops::ControlFlow;
-use std::thread;
+use std::ops::Range;
 
-use hawser_model::Content;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
-use crate::blob::Node;
-use crate::list::Child;
-use crate::read::Step;
-use crate::record::Location;
-use crate::{BlobId, Error, Result, Store, list};
+use crate::record::{Location, PackId, Position};
+use crate::{BlobId, Error, Result, Store, crew};
 
-const PAGE_ENTRIES: usize = 64;
+/// What a seek is worth, and about what an entry takes in the index.
+const SEEK_BYTES: u64 = 16 << 10;
+const ENTRY_BYTES: u64 = 64;
 
-/// What a seek is worth, so that many small blobs do not take all of the disk's time.
-const LEAST_BYTES: u64 = 16 << 10;
+/// Beyond this many, the last doubtful stretch grows to take in the next.
+const MAX_STRETCHES: usize = 4096;
 
-/// The chunks of a file this large are read by so many threads. It is not shown until they have been.
-const SHARED_READ_FROM_BYTES: u64 = 64 << 20;
-const READERS: usize = 4;
+/// How far a scrub has come. It holds good after a restart.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubPlace {
+    /// The packs before this have been read.
+    pack: PackId,
+    /// Once they all have: the last entry of the index that has been.
+    entry: Option<Option<BlobId>>,
+    /// In order.
+    doubtful: Vec<Range<Position>>,
+    /// About how much of the packs has been read.
+    pub percent: u8,
+}
 
 /// What one call of [`Store::scrub`] has read.
 #[derive(Clone, Debug, Default)]
 pub struct Scrubbed {
     /// Where to go on, unless it has reached the end.
-    pub last: Option<BlobId>,
-    /// How many blobs.
+    pub last: Option<ScrubPlace>,
+    /// How many blobs it has finished with.
     pub blobs: u64,
     /// Their size in the packs.
     pub bytes: u64,
     /// Those that are damaged. They are among [`Store::damaged`] too.
     pub damaged: Vec<BlobId>,
+    /// What it has cost the disk.
+    pub read_bytes: u64,
+}
+
+impl ScrubPlace {
+    fn doubt(&mut self, stretch: Range<Position>) {
+        match self.doubtful.get_mut(MAX_STRETCHES - 1) {
+            Some(last) => last.end = stretch.end,
+            None => self.doubtful.push(stretch),
+        }
+    }
+
+    fn doubts(&self, at: Position) -> bool {
+        let next = self.doubtful.partition_point(|stretch| stretch.end <= at);
+        self.doubtful.get(next).is_some_and(|stretch| stretch.contains(&at))
+    }
 }
 
 impl Store {
-    /// Checks about `bytes` of blobs against their hashes, in the order of their names.
-    pub fn scrub(&self, after: Option<BlobId>, bytes: u64) -> Result<Scrubbed> {
-        if after.is_none() {
-            // On a full disk the newest blobs stay out of the index, and are left for another time.
-            drop(self.sync_index());
-        }
-        let (mut done, mut cost) = (Scrubbed { last: after, ..Scrubbed::default() }, 0);
-        while cost < bytes {
-            let page = self.0.index.read(&self.0.packs, |index| index.page(done.last, PAGE_ENTRIES))?;
-            done.last = page.last().map(|&(id, _)| id);
-            if page.is_empty() {
-                break;
+    /// Goes on checking all blobs against their hashes, for about `bytes` or to the end of a pack.
+    pub fn scrub(&self, after: Option<ScrubPlace>, bytes: u64) -> Result<Scrubbed> {
+        let (packs, mut place, mut done) = (&self.0.packs, after.unwrap_or_default(), Scrubbed::default());
+        while done.read_bytes < bytes {
+            if let Some(after) = place.entry {
+                let page = self.page(0..=u8::MAX, after)?;
+                if page.is_empty() {
+                    return Ok(done);
+                }
+                for (id, location) in page {
+                    self.scrub_entry(id, location, &place, &mut done)?;
+                    place.entry = Some(Some(id));
+                    if done.read_bytes >= bytes {
+                        break;
+                    }
+                }
+            } else if let Some(pack) = packs.first_from(place.pack) {
+                done.read_bytes += SEEK_BYTES + u64::from(self.scrub_pack(pack, &mut place)?);
+                (place.pack, place.percent) = (PackId(pack.0 + 1), packs.percent_before(pack));
+            } else {
+                // On a full disk the newest blobs stay out of the index, and are left for another time.
+                drop(self.sync_index());
+                self.0.scrubbed_lengths.lock().clear();
+                (place.entry, place.percent) = (Some(None), 99);
             }
-            for (id, location) in page {
-                cost += LEAST_BYTES.max(location.bytes.into());
-                done.blobs += 1;
-                done.bytes += u64::from(location.bytes);
-                match self.load(id) {
-                    Ok(_) | Err(Error::Missing(_)) => {}
-                    Err(Error::Damaged(_)) => done.damaged.push(id),
-                    Err(error) => return Err(error),
+        }
+        Ok(Scrubbed { last: Some(place), ..done })
+    }
+
+    /// Returns its length.
+    fn scrub_pack(&self, pack: PackId, place: &mut ScrubPlace) -> Result<u32> {
+        let (packs, end) = (&self.0.packs, self.0.packs.end());
+        let length = if end.pack == pack { end.offset } else { packs.length(pack)? as u32 };
+        let sound = Mutex::new(vec![(length, length)]);
+        crew::share(crew::size(), packs.read_pieces(pack, length), |(piece, bytes)| {
+            let mut runs = Vec::new();
+            for (Location { at, bytes, .. }, _) in piece.records(bytes?).filter(|(_, it)| it.open().is_ok()) {
+                match runs.last_mut() {
+                    Some((_, end)) if *end == at.offset => *end += bytes,
+                    _ => runs.push((at.offset, at.offset + bytes)),
                 }
             }
-        }
-        Ok(done)
-    }
-
-    /// Reads the records of a content that is held, and returns the blobs that are bad. They are among
-    /// [`Self::damaged`] too. It leaves alone what has moved to a bucket, which may not answer.
-    ///
-    /// It fails with [`Error::Invalid`] if a blob has another size than the content, or a list, claims for it.
-    pub fn find_damage_in(&self, content: Content) -> Result<Vec<BlobId>> {
-        let (mut bad, mut opened) = (Vec::new(), HashSet::new());
-        let mut stack = Vec::from_iter((content != Content::EMPTY).then(|| Child::from(content)));
-        while let Some(child @ Child { id, size }) = stack.pop() {
-            let is_sound = match self.locate(id)? {
-                _ if list::zeros(id).is_some() => self.node_once(child).map(|_| true)?,
-                None => false,
-                Some(location) if self.0.packs.is_remote(location.at.pack) => true,
-                Some(location) if location.level == 0 && self.is_sound_chunk(child)? => true,
-                Some(_) if !opened.insert((id, size)) => true,
-                Some(_) => match self.node_once(child) {
-                    Ok(Node::List(list)) if list.level() == 1 && content.size >= SHARED_READ_FROM_BYTES => {
-                        stack.extend(self.doubtful_among(list.children()).into_iter().rev());
-                        true
-                    }
-                    Ok(Node::List(list)) => {
-                        stack.extend(list.children().iter().rev());
-                        true
-                    }
-                    Ok(Node::Chunk(_)) => true,
-                    Err(Error::Missing(_) | Error::Damaged(_)) => false,
-                    Err(error) => return Err(error),
-                },
-            };
-            if !is_sound {
-                self.note_damage(id);
-                bad.push(id);
+            sound.lock().extend(runs);
+            Ok(())
+        })?;
+        let (mut sound, mut offset) = (sound.into_inner(), 0);
+        sound.sort_unstable();
+        for (start, end) in sound {
+            if offset < start {
+                place.doubt(Position { pack, offset }..Position { pack, offset: start });
             }
+            offset = offset.max(end);
         }
-        Ok(bad)
+        Ok(length)
     }
 
-    fn is_sound_chunk(&self, Child { id, size }: Child) -> Result<bool> {
-        Ok(self.sound_copy(id)?.is_some_and(|it| it.plain_len() == Some(size)))
-    }
-
-    /// All of `chunks` but those that are on this disk and sound.
-    fn doubtful_among(&self, chunks: &[Child]) -> Vec<Child> {
-        let is_sound = |chunk: Child| {
-            let is_local = |found: Location| found.level == 0 && !self.0.packs.is_remote(found.at.pack);
-            self.locate(chunk.id).is_ok_and(|found| found.is_some_and(is_local))
-                && self.is_sound_chunk(chunk).unwrap_or(false)
-        };
-        let doubtful = |part: &[Child]| Vec::from_iter(part.iter().copied().filter(|&it| !is_sound(it)));
-        thread::scope(|scope| {
-            let start = |part| (part, thread::Builder::new().spawn_scoped(scope, move || doubtful(part)));
-            let readers = Vec::from_iter(chunks.chunks(chunks.len().div_ceil(READERS)).map(start));
-            let found = readers.into_iter().map(|(part, reader)| {
-                reader.ok().and_then(|reader| reader.join().ok()).unwrap_or_else(|| part.to_vec())
-            });
-            found.flatten().collect()
-        })
-    }
-
-    /// Whether any blob of `content` is known to be damaged. It reads no chunk but a root.
-    pub fn has_damage_in(&self, content: Content) -> Result<bool> {
-        let is_damaged = |id| self.0.damaged.lock().contains(&id);
-        if is_damaged(content.into()) {
-            return Ok(true);
+    fn scrub_entry(
+        &self,
+        id: BlobId,
+        location: Location,
+        place: &ScrubPlace,
+        done: &mut Scrubbed,
+    ) -> Result<()> {
+        let (at, bytes, lengths) = (location.at, u64::from(location.bytes), &self.0.scrubbed_lengths);
+        (done.blobs, done.bytes) = (done.blobs + 1, done.bytes + bytes);
+        done.read_bytes += ENTRY_BYTES;
+        let length = lengths.lock().get(&at.pack).copied();
+        if Some(u64::from(at.offset) + bytes) <= length && !place.doubts(at) {
+            return Ok(());
         }
-        let found = self.walk(content, &mut |at| match at {
-            _ if is_damaged(at.child.id) => ControlFlow::Break(()),
-            _ if at.is_hole() => ControlFlow::Continue(Step::Over),
-            _ => ControlFlow::Continue(Step::Into),
-        });
-        match found {
-            Ok(found) => Ok(found.is_some()),
-            Err(Error::Damaged(_)) => Ok(true),
-            Err(Error::Missing(_)) => Ok(false),
-            Err(error) => Err(error),
+        done.read_bytes += SEEK_BYTES.max(bytes);
+        match self.load(id) {
+            Ok(_) if length.is_none() => _ = lengths.lock().insert(at.pack, self.0.packs.length(at.pack)?),
+            Ok(_) | Err(Error::Missing(_)) => {}
+            Err(Error::Damaged(_)) => done.damaged.push(id),
+            Err(error) => return Err(error),
         }
+        Ok(())
     }
 }

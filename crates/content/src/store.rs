@@ -1,9 +1,10 @@
 //! The store, at the level of blobs.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Instant;
@@ -14,19 +15,24 @@ use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
+use crate::assembled::Assembled;
 use crate::blob::Node;
 use crate::flush::Flusher;
+use crate::inflow::Turns;
 use crate::list::{self, Child};
 use crate::offload::Stays;
 use crate::packs::Packs;
 use crate::pin::Pins;
-use crate::record::{self, Location, Position};
+use crate::reclaim::turnover::Turnover;
+use crate::record::{self, Location, PackId, Position};
 use crate::recover::Mended;
 use crate::reserve::Reserve;
 use crate::{Blob, BlobId, Error, Pin, Purpose, RemoteOptions, Result, Space};
 
 /// The most damaged blobs that are remembered for repair. The rest are found again when read.
 const MAX_KNOWN_DAMAGED: usize = 1 << 16;
+
+const PAGE_ENTRIES: usize = 4096;
 
 /// How a store uses memory and disk.
 #[derive(Clone, Debug)]
@@ -55,12 +61,15 @@ pub(crate) enum InOutage {
 }
 
 pub(crate) struct Shared {
+    pub path: PathBuf,
     pub packs: Packs,
     pub index: Mended,
     pub pins: Arc<Mutex<Pins>>,
     pub damaged: Mutex<HashSet<BlobId>>,
     /// Held by the one thread that reclaims.
-    pub reclaiming: Mutex<()>,
+    pub reclaiming: Mutex<Option<Turnover>>,
+    /// Of the packs in which the latest scrub has found what the index says.
+    pub scrubbed_lengths: Mutex<HashMap<PackId, u64>>,
     /// How far the packs are durable. Held by the one thread that flushes.
     pub durable: Mutex<Position>,
     pub flush_began: Mutex<Option<Instant>>,
@@ -68,13 +77,24 @@ pub(crate) struct Shared {
     pub indexed: Mutex<Position>,
     pub reserve: Reserve,
     pub stays: Stays,
+    pub assembled: Assembled,
+    pub turns: Turns,
     cache: Cache<BlobId, Node, ByBytes>,
     reserve_bytes: Option<u64>,
     written_bytes: AtomicU64,
     damage_found: AtomicU64,
     has_forgotten_damage: AtomicBool,
     /// Locked against other processes; last, so that it is let go after the index is closed.
-    dir: File,
+    dir: LockedDir,
+}
+
+/// Closing it would not be enough to unlock it, while another thread is starting a program that has inherited it.
+struct LockedDir(File);
+
+impl Drop for LockedDir {
+    fn drop(&mut self) {
+        drop(self.0.unlock());
+    }
 }
 
 #[derive(Clone)]
@@ -120,14 +140,18 @@ impl Store {
             pins: Arc::default(),
             damaged: Mutex::default(),
             reclaiming: Mutex::default(),
+            scrubbed_lengths: Mutex::default(),
+            path: dir.to_owned(),
             cache: Cache::with_weighter(expected_items, options.cache_bytes, ByBytes),
             reserve_bytes: options.reserve_bytes,
             reserve,
             stays: Stays::default(),
+            assembled: Assembled::default(),
+            turns: Turns::default(),
             written_bytes: AtomicU64::new(0),
             damage_found: AtomicU64::new(0),
             has_forgotten_damage: false.into(),
-            dir: handle,
+            dir: LockedDir(handle),
         });
         Ok(Self(shared.clone(), Some(Flusher::start(shared)?.into()), InOutage::Waits))
     }
@@ -173,6 +197,45 @@ impl Store {
             Some(location) => Ok(Some(location)),
             None => index.read(packs, |index| index.get(id)),
         }
+    }
+
+    /// The next entries of the index, among those whose names begin with one of `first_bytes`.
+    pub(crate) fn page(
+        &self,
+        first_bytes: RangeInclusive<u8>,
+        after: Option<BlobId>,
+    ) -> Result<Vec<(BlobId, Location)>> {
+        self.0.index.read(&self.0.packs, |index| index.page(&first_bytes, after, PAGE_ENTRIES))
+    }
+
+    /// Visits all those entries, in order. The index may be changed meanwhile.
+    pub(crate) fn each_entry(
+        &self,
+        first_bytes: RangeInclusive<u8>,
+        mut visit: impl FnMut((BlobId, Location)) -> Result<()>,
+    ) -> Result<()> {
+        let mut after = None;
+        loop {
+            let page = self.page(first_bytes.clone(), after)?;
+            after = page.get(PAGE_ENTRIES - 1).map(|&(last, _)| last);
+            page.into_iter().try_for_each(&mut visit)?;
+            if after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The whole name for each of those [prefixes](BlobId::prefix) that exactly one blob here has.
+    pub fn complete(&self, prefixes: &HashSet<u64>) -> Result<HashMap<u64, BlobId>> {
+        let Shared { packs, index, .. } = &*self.0;
+        let mut names = packs.recent_names(|id| prefixes.contains(&id.prefix()));
+        for &prefix in prefixes {
+            names.extend(index.read(packs, |index| index.with_prefix(prefix))?);
+        }
+        names.sort_unstable();
+        names.dedup();
+        let alone = names.chunk_by(|a, b| a.prefix() == b.prefix()).filter(|alike| alike.len() == 1);
+        Ok(alone.map(|alike| (alike[0].prefix(), alike[0])).collect())
     }
 
     /// The blob as it is stored, for another node.
@@ -345,7 +408,7 @@ impl Store {
 
     /// How full the disk is.
     pub fn space(&self) -> Result<Space> {
-        Ok(Space::measure(&self.0.dir, self.0.reserve.held_bytes(), self.0.reserve_bytes)?)
+        Ok(Space::measure(&self.0.dir.0, self.0.reserve.held_bytes(), self.0.reserve_bytes)?)
     }
 
     /// Whether a flush has failed. It then stores nothing more until it is opened again.

@@ -97,6 +97,11 @@ pub fn zip_member(data: &[u8]) -> Option<(&[u8], usize)> {
     Some((data.get(14..26)?, length))
 }
 
+/// The name in the header of a zip's member, if `data` starts with one.
+pub fn zip_name(data: &[u8]) -> Option<&[u8]> {
+    data.get(30..30 + u16_at(data, 26)?).filter(|_| data.starts_with(b"PK"))
+}
+
 pub fn u32_at(data: &[u8], at: usize) -> Option<usize> {
     Some(u32::from_le_bytes(*data.get(at..)?.first_chunk()?) as usize)
 }

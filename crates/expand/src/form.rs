@@ -25,6 +25,8 @@ pub enum Step {
     Close(Codec),
     /// The same, for a piece of a long stream.
     ClosePiece(Piece),
+    /// Takes the top buffer for the text before the next piece.
+    CloseHistory,
 }
 
 pub struct Writer<'a> {
@@ -133,6 +135,10 @@ pub fn rebuild(form: &mut dyn Read, file_bytes: u64, file: &mut dyn Write) -> io
                 }
                 Step::Close(codec) => Some(codec.pack(&top)),
                 Step::ClosePiece(piece) => Some(packer.pack(&piece, &top)),
+                Step::CloseHistory => {
+                    packer = Packer::after(&top);
+                    Some(Some(Vec::new()))
+                }
             };
             if let Some(packed) = packed {
                 packed_text += top.len() as u64;

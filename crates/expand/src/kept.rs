@@ -27,7 +27,7 @@ impl Streams {
     }
 }
 
-fn hash(packed: &[u8]) -> u64 {
+pub(crate) fn hash(packed: &[u8]) -> u64 {
     u64::from_le_bytes(*blake3::hash(packed).as_bytes().first_chunk().expect("a hash is 32 bytes"))
 }
 

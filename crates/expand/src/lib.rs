@@ -11,6 +11,7 @@
 //!
 //! A stream that both versions have is *kept*: it stays packed in the form and in the base, and costs no work.
 //! All four functions stream, within the [`limits`]. A stream that breaks one, or cannot be reproduced, stays as it is.
+//! A [`survey`] of a large file says where else than at its start the first three may begin.
 
 mod codec;
 mod deflate;
@@ -24,12 +25,14 @@ mod numbers;
 mod ole;
 mod order;
 mod png;
+mod survey;
 mod walk;
 mod window;
 
 use std::io::{self, Read, Write};
 
 pub use kept::{Kept, Streams};
+pub use survey::{Entrance, Span, survey};
 use walk::{Goal, Walk};
 
 /// The version of the form and of the base. Sites whose versions differ must exchange plain bytes.
@@ -59,26 +62,44 @@ pub fn may_gain(head: &[u8]) -> bool {
 }
 
 /// Lists the streams of an old version. This only unpacks, and so is quick.
-pub fn list(mut old: impl Read) -> io::Result<Streams> {
-    let mut streams = Streams::of_some_version();
-    Walk::new(Goal::List(&mut streams), &mut io::sink()).file(&mut old)?;
-    Ok(streams)
+pub fn list(old: impl Read) -> io::Result<Streams> {
+    Entrance::default().list(old)
 }
 
 /// Writes the expanded form of `file`. Each stream in it has been packed again and compared.
 ///
 /// `old` is from [`list`], or the default if the receiver has no older version.
-pub fn expand(mut file: impl Read, old: &Streams, mut form: impl Write) -> io::Result<Expanded> {
-    let mut shared = kept::Shared::new(old);
-    let expanded = Walk::new(Goal::Form(&mut shared), &mut form).file(&mut file)?;
-    Ok(Expanded { kept: shared.into_kept(), ..expanded })
+pub fn expand(file: impl Read, old: &Streams, form: impl Write) -> io::Result<Expanded> {
+    Entrance::default().expand(file, old, form)
 }
 
 /// Writes what the form of a newer version resembles, and returns its size. This only unpacks, and so is quick.
 ///
 /// With the default `kept`, it suits a form that was made without regard to `old`.
-pub fn base(mut old: impl Read, kept: &Kept, mut base: impl Write) -> io::Result<u64> {
-    Ok(Walk::new(Goal::Base(kept.flags()), &mut base).file(&mut old)?.form_bytes)
+pub fn base(old: impl Read, kept: &Kept, base: impl Write) -> io::Result<u64> {
+    Entrance::default().base(old, kept, base)
+}
+
+/// Each takes the bytes from this entrance on, to any end.
+impl Entrance {
+    /// Like [`list`].
+    pub fn list(&self, mut old: impl Read) -> io::Result<Streams> {
+        let mut streams = Streams::of_some_version();
+        Walk::new(Goal::List(&mut streams), &mut io::sink()).file(self, &mut old)?;
+        Ok(streams)
+    }
+
+    /// Like [`expand`].
+    pub fn expand(&self, mut file: impl Read, old: &Streams, mut form: impl Write) -> io::Result<Expanded> {
+        let mut shared = kept::Shared::new(old);
+        let expanded = Walk::new(Goal::Form(&mut shared), &mut form).file(self, &mut file)?;
+        Ok(Expanded { kept: shared.into_kept(), ..expanded })
+    }
+
+    /// Like [`base`].
+    pub fn base(&self, mut old: impl Read, kept: &Kept, mut base: impl Write) -> io::Result<u64> {
+        Ok(Walk::new(Goal::Base(kept.flags()), &mut base).file(self, &mut old)?.form_bytes)
+    }
 }
 
 /// Writes the file that `form` came from. The caller checks its hash.

@@ -4,14 +4,15 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use crate::codec::Codec;
-use crate::deflate::Guesser;
 use crate::deflate::long::Unpacker;
 use crate::deflate::zlib::{Inflater, Stop};
+use crate::deflate::{Guesser, WINDOW};
 use crate::find::{self, Sign};
 use crate::form::{Step, Writer};
 use crate::kept::{Flags, Shared, Streams};
 use crate::numbers::{self, Table};
 use crate::order::Order;
+use crate::survey::{Entrance, Within};
 use crate::window::Window;
 use crate::{Expanded, HEAD_BYTES, dwg, guarded, jpeg, limits, ole, png};
 
@@ -38,6 +39,8 @@ pub struct Walk<'a, 'old> {
     opened: u64,
     has_bare_streams: bool,
     is_at_start: bool,
+    /// Otherwise it may end within a stream.
+    is_whole_file: bool,
 }
 
 struct Stream {
@@ -76,21 +79,44 @@ impl<'a, 'old> Walk<'a, 'old> {
             opened: 0,
             has_bare_streams: false,
             is_at_start: true,
+            is_whole_file: true,
         }
     }
 
-    pub fn file(mut self, file: &mut dyn Read) -> io::Result<Expanded> {
-        let mut window = Window::new(file);
+    /// Deals with whatever `entrance` lies within.
+    fn enter(&mut self, entrance: &Entrance, window: &mut Window) -> io::Result<()> {
         window.fill(HEAD_BYTES)?;
-        if let Some(table) = self.table(window.rest()) {
+        self.is_whole_file = entrance.within == Within::WholeFile;
+        self.is_at_start = self.is_whole_file;
+        let table = match &entrance.within {
+            Within::WholeFile => self.table(window.rest()),
+            Within::Table(head) => self.table(head),
+            Within::Stream(skipped, history) if !window.rest().is_empty() => {
+                let history = zstd::bulk::decompress(history, WINDOW)?;
+                self.out.step(&Step::Open)?;
+                self.out.text(&history)?;
+                self.out.step(&Step::CloseHistory)?;
+                self.long_stream(window, Unpacker::new(&history, *skipped))?;
+                None
+            }
+            Within::NoStream | Within::Stream(..) => None,
+        };
+        if let Some(table) = table {
             window.pieces(u64::MAX, numbers::PIECE_BYTES, |piece, offset| {
-                self.numbers(&table, piece, offset)
+                self.numbers(&table, piece, entrance.offset + offset)
             })?;
         }
-        self.has_bare_streams = find::has_bare_streams(window.rest());
-        if find::is_container(window.rest()) {
+        self.has_bare_streams =
+            entrance.has_bare_streams || self.is_whole_file && find::has_bare_streams(window.rest());
+        if self.is_whole_file && find::is_container(window.rest()) {
             window.fill(limits::WHOLE_BYTES)?;
         }
+        Ok(())
+    }
+
+    pub fn file(mut self, entrance: &Entrance, file: &mut dyn Read) -> io::Result<Expanded> {
+        let mut window = Window::new(file);
+        self.enter(entrance, &mut window)?;
         loop {
             window.fill(2 * limits::AHEAD_BYTES)?;
             self.read = window.read;
@@ -103,7 +129,7 @@ impl<'a, 'old> Walk<'a, 'old> {
                 Searched::To(end) => window.advance(end),
                 Searched::LongStreamAt(start) => {
                     window.advance(start);
-                    self.long_stream(&mut window)?;
+                    self.long_stream(&mut window, Unpacker::new(&[], 0))?;
                 }
                 Searched::KeptStreamAt(start, length) => {
                     window.advance(start);
@@ -200,7 +226,8 @@ impl<'a, 'old> Walk<'a, 'old> {
         let stop = self.inflater.inflate(&mut rest, &mut text, limit);
         let packed = header..data.len() - rest.len();
         self.spent += text.len().max(packed.len()) as u64;
-        let is_long = text.len() >= limits::TEXT_BYTES || packed.len() >= limits::AHEAD_BYTES / 2;
+        let is_cut = !self.is_whole_file && rest.is_empty() && text.len() >= HEAD_BYTES;
+        let is_long = is_cut || text.len() >= limits::TEXT_BYTES || packed.len() >= limits::AHEAD_BYTES / 2;
         match stop {
             Stop::End => Some(Found::Stream(Stream { packed, text, codec: None })),
             Stop::More if is_long => Some(Found::Long(header)),
@@ -285,8 +312,8 @@ impl<'a, 'old> Walk<'a, 'old> {
     }
 
     /// Goes as far into the stream at the start of `window` as it can, and at least one byte.
-    fn long_stream(&mut self, window: &mut Window) -> io::Result<()> {
-        let (mut unpacker, opened, mut used) = (Unpacker::new(), self.opened, 0);
+    fn long_stream(&mut self, window: &mut Window, mut unpacker: Unpacker) -> io::Result<()> {
+        let (opened, mut used) = (self.opened, 0);
         let (mut table, mut offset) = (None, 0);
         while self.allowance() > 0 {
             window.fill(limits::AHEAD_BYTES)?;

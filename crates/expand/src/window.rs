@@ -41,10 +41,15 @@ impl<'a> Window<'a> {
             if size == 0 {
                 return Ok(());
             }
-            take(&self.rest()[..size], self.read - self.rest().len() as u64)?;
+            take(&self.rest()[..size], self.offset())?;
             self.advance(size);
             length -= size as u64;
         }
+    }
+
+    /// How far it has moved on.
+    pub fn offset(&self) -> u64 {
+        self.read - self.rest().len() as u64
     }
 
     pub fn rest(&self) -> &[u8] {

@@ -55,6 +55,12 @@ impl Cause for BytesError {
     }
 }
 
+impl Cause for hawser_site::OverQuota {
+    fn errno(self) -> Errno {
+        Errno::DQUOT
+    }
+}
+
 impl Cause for hawser_content::Error {
     fn errno(self) -> Errno {
         if matches!(self, Self::Full) { Errno::NOSPC } else { broken(self) }

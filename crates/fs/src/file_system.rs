@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::RwLock;
 use tokio::task::{JoinHandle, JoinSet};
 
+use crate::annex::Annex;
 use crate::attributes::change_times::ChangeTimes;
 use crate::callers::dead_files::DeadFile;
 use crate::callers::process::Threads;
@@ -20,6 +21,8 @@ use crate::editors::deputies::AskForReaders;
 use crate::editors::links::Links;
 use crate::editors::removals::{copy_strayed_edits, let_go_of_removals};
 use crate::error::Cause;
+use crate::in_use::guard::Guard;
+use crate::in_use::watch::LockFiles;
 use crate::locks::claims::{AskForUses, Claims};
 use crate::locks::lost::Program;
 use crate::locks::mappings::lock_mappings;
@@ -28,7 +31,10 @@ use crate::names::nameless::Nameless;
 use crate::open::autosave::autosave;
 use crate::open::file::OpenFile;
 use crate::open::handles::{Handle, Handles};
+use crate::open::own_side::Runs;
 use crate::open::page_copies::Twins;
+use crate::open::read_ahead::ReadAhead;
+use crate::open::riders::Releases;
 use crate::open::stage::StagingSpace;
 use crate::open::strays::release_strays;
 use crate::open::table::OpenFiles;
@@ -65,7 +71,12 @@ pub(crate) struct Shared {
     pub site: Site,
     pub staging: StagingSpace,
     pub files: OpenFiles,
+    pub releases: Releases,
+    pub read_ahead: ReadAhead,
     pub claims: Claims,
+    pub annex: Annex,
+    pub guard: Guard,
+    pub lock_files: LockFiles,
     pub ask_for_uses: OnceLock<AskForUses>,
     /// Shared by the calls that have created a file and have yet to give it a handle.
     pub creating: Arc<RwLock<()>>,
@@ -80,6 +91,7 @@ pub(crate) struct Shared {
     pub writers: Mutex<Writers>,
     pub documents: Mutex<Documents>,
     pub change_times: Mutex<ChangeTimes>,
+    pub append_runs: Mutex<Runs>,
     pub threads: Threads,
     pub twins: Mutex<Twins>,
     /// What was open on earlier mounts, if the node looked before it gave up root.
@@ -124,9 +136,14 @@ impl FileSystem {
             device: OnceLock::new(),
             inquiries_go_to: OnceLock::new(),
             staging: staging_space(&site),
+            annex: Annex::new(site.clone()),
             site,
             files,
+            read_ahead: ReadAhead::default(),
+            releases: Releases::default(),
             claims: Claims::default(),
+            guard: Guard::default(),
+            lock_files: LockFiles::new(),
             ask_for_uses: OnceLock::new(),
             creating,
             refresh: OnceLock::new(),
@@ -142,6 +159,7 @@ impl FileSystem {
             indexes: IndexMemory::default(),
             documents: Mutex::new(Documents::new()),
             change_times: Mutex::new(ChangeTimes::new()),
+            append_runs: Mutex::new(Runs::new()),
             threads: Threads::new(),
             twins: Mutex::new(Twins::new()),
             dead_files: Mutex::default(),
@@ -186,13 +204,19 @@ impl FileSystem {
     /// Another site may have taken the name since, or replaced the inode.
     pub(crate) fn reached_by(&self, rows: &View, ino: Ino) -> Option<(At, bool)> {
         let found = self.0.found.lock().get(&ino).map(|(_, item, at)| (at.clone(), item.is_copy));
-        found.or_else(|| Some((rows.tree().locate(ino)?, rows.tree().stat(ino).ok()?.is_copy)))
+        found.or_else(|| Some((rows.tree().locate(ino)?, rows.stat(ino).ok()?.is_copy)))
+    }
+
+    /// Whether the kernel may have an inode under that name.
+    pub(crate) fn may_have_been_found(&self, ino: Ino, at: &At) -> bool {
+        let is_in_kernel = self.0.nameless.lock().is_in_kernel(ino);
+        is_in_kernel && self.0.found.lock().get(&ino).is_none_or(|(.., found_at)| found_at == at)
     }
 
     /// An inode as `rows` show it, or else as it was last seen, and whether it is still shown.
     /// On `ESTALE` the kernel looks the path up again.
     pub(crate) fn item(&self, rows: &View, ino: Ino) -> Result<(Item, bool)> {
-        if let Ok(item) = rows.tree().stat(ino) {
+        if let Ok(item) = rows.stat(ino) {
             return Ok((item, true));
         }
         let found = self.0.found.lock().get(&ino).map(|(_, item, _)| item.clone());

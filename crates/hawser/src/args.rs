@@ -45,9 +45,15 @@ pub(crate) enum Command {
     Unread(Query),
     /// List a file's versions or a directory's deleted names, or print one version
     History(crate::history::History),
-    /// Bring back an old version, a deleted file, or a deleted directory with its contents
+    /// List who changed, moved or deleted what, newest first
+    Log(crate::past::Log),
+    /// List who has which files open for editing, at every site within reach
+    InUse(crate::in_use::InUse),
+    /// Have programs told that a file is in use, while another site has it open for editing
+    Guard(crate::in_use::Guard),
+    /// Bring back an old version or something deleted, or put a folder back as it was at some time
     ///
-    /// Only --version replaces anything, and what it replaces stays in `hawser history`.
+    /// Only --version and --at replace anything, and what they replace stays in `hawser history`.
     Restore(crate::history::Restore),
     /// Wait until what has been saved is committed and readable here
     Wait(Wait),
@@ -57,6 +63,9 @@ pub(crate) enum Command {
     Import(Import),
     /// Print the address that opens the web console, with its credential
     Console(Running),
+    /// Back a running site up, and get files or the whole site back
+    #[command(subcommand)]
+    Backup(crate::backup::Command),
     /// Carry changes between sites on removable disks
     #[command(subcommand)]
     Bundle(crate::bundle::Bundle),
@@ -64,11 +73,26 @@ pub(crate) enum Command {
     Fetch(Fetch),
     /// Show or set how long old versions and deleted files are kept
     Retention(crate::retention::Retention),
+    /// Show who and what takes the room, in the tree or under a path
+    Usage(Query),
+    /// List the quotas, or set one for a user or a folder
+    ///
+    /// A write that would exceed one fails with "Disk quota exceeded". What other sites have saved always arrives.
+    Quota(crate::usage::Quota),
+    /// Show what a site's link has carried, and set what it may cost
+    ///
+    /// Set it at the primary, or at that site. Each option replaces only its own earlier setting, and `none` takes that away.
+    /// Whatever waits is shown as incoming, and arrives later.
+    Link(crate::link::Link),
     /// List the commands that met a bug in Hawser and were skipped
     Poison(crate::poison::Poison),
     /// Move the office of primary to another site
     #[command(subcommand)]
     Primary(crate::fleet::Primary),
+    /// At the primary, once every node has been upgraded: let the fleet use what the new release adds
+    ///
+    /// Until then any node can go back to the release before. Afterwards none can.
+    RaiseLevel(crate::fleet::Change),
     /// Retire a site, or void its keys
     #[command(subcommand)]
     Site(crate::fleet::Site),
@@ -94,8 +118,14 @@ pub(crate) enum Command {
     /// Nothing is deleted. If this is its site's only node, saves that had not reached another site
     /// will be missing from the tree.
     Reset(Reset),
+    /// Convert a stopped node's data from an earlier format, where `hawser serve` does not by itself
+    ///
+    /// If it is interrupted, run it again.
+    Upgrade(crate::upgrade::Upgrade),
     /// Print a share for smb.conf, through which Windows machines can use the tree
     SambaConfig(crate::samba::Share),
+    /// Set up this node's Samba and keepalived, so that the share's address stays on a node that is well
+    SambaFailover(crate::failover::Failover),
     /// Print the script with which a shell completes these commands
     Completions {
         /// The shell
@@ -217,6 +247,15 @@ pub(crate) struct Import {
     /// The directory of the tree to load into, by default its root. It is made if it is missing
     #[arg(long, value_name = "PATH")]
     pub(crate) to: Option<PathBuf>,
+    /// Bring over the edits, renames, deletes and rights that the directory has had since the last such pass. Work done in the tree is kept
+    #[arg(long)]
+    pub(crate) mirror: bool,
+    /// Only list what a pass would do
+    #[arg(long, requires = "mirror")]
+    pub(crate) dry_run: bool,
+    /// Change nothing, compare every byte, and list each difference. Fails if a pass has anything left to do
+    #[arg(long, requires = "mirror", conflicts_with = "dry_run")]
+    pub(crate) compare: bool,
 }
 
 #[derive(clap::Args)]
@@ -249,7 +288,7 @@ pub(crate) struct Serve {
     // busiest 10 s. Off because a link finds its own rate, and a cap slows catching up. Turn it on for a
     // shared or metered link. See journal/pacing.md.
     /// Cap the traffic with other sites, each way, such as 500kbit or 2mbit. Give all of a site's nodes the same
-    #[arg(long, value_name = "RATE", env = "HAWSER_MAX_RATE", value_parser = bytes_a_second)]
+    #[arg(long, value_name = "RATE", env = "HAWSER_MAX_RATE", value_parser = crate::units::rate)]
     pub(crate) max_rate: Option<NonZeroU64>,
     // Gains room for more content than the node's disk holds; neither that nor the slower reads were
     // measured. Off because it needs a cluster, older files wait while that is down, and the node can never
@@ -375,7 +414,7 @@ pub(crate) struct Reset {
     pub(crate) log: bool,
 }
 
-fn address(text: &str) -> Result<String, &'static str> {
+pub(crate) fn address(text: &str) -> Result<String, &'static str> {
     let (host, port) = text.rsplit_once(':').unwrap_or_default();
     let valid = (1..=255).contains(&host.len()) && port.parse::<std::num::NonZeroU16>().is_ok();
     valid.then(|| text.to_owned()).ok_or("expected HOST:PORT, such as bergen-1:7400")
@@ -383,14 +422,6 @@ fn address(text: &str) -> Result<String, &'static str> {
 
 fn local_address(text: &str) -> Result<String, &'static str> {
     address(text).or_else(|error| address(&format!("127.0.0.1:{text}")).map_err(|_| error))
-}
-
-fn bytes_a_second(text: &str) -> Result<NonZeroU64, &'static str> {
-    let text = text.to_ascii_lowercase();
-    let in_unit = |(unit, bits): (&str, f64)| Some(text.strip_suffix(unit)?.parse::<f64>().ok()? * bits);
-    let bits = [("kbit", 1e3), ("mbit", 1e6), ("gbit", 1e9)].into_iter().find_map(in_unit);
-    let bytes = bits.filter(|bits| *bits >= 32e3).and_then(|bits| NonZeroU64::new((bits / 8.0) as u64));
-    bytes.ok_or("expected a rate such as 500kbit or 2mbit, and at least 32kbit")
 }
 
 pub(crate) fn duration(text: &str) -> Result<Duration, &'static str> {

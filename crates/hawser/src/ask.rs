@@ -164,6 +164,11 @@ fn take_literally(data: Option<&Path>, path: &Path) -> Result<(PathBuf, Vec<Name
             bail!("{} is not inside a Hawser mount\nhint: see whether its node is serving", path.display())
         }
     };
+    Ok((data, names_of(&inside, path)?))
+}
+
+/// The names in `inside`, a path from the tree's root, which the user has given as `path`.
+pub(crate) fn names_of(inside: &Path, path: &Path) -> Result<Vec<Name>> {
     let mut names = Vec::new();
     for component in inside.components() {
         match component {
@@ -172,5 +177,5 @@ fn take_literally(data: Option<&Path>, path: &Path) -> Result<(PathBuf, Vec<Name
             _ => {}
         }
     }
-    Ok((data, names))
+    Ok(names)
 }

@@ -73,7 +73,7 @@ pub(crate) fn run(command: Bundle) -> Result<()> {
 }
 
 /// A node that used its own mount would wait for itself, and a bundle there would go into the next.
-fn outside_the_tree(dirs: Vec<PathBuf>) -> Result<Vec<PathBuf>> {
+pub(crate) fn outside_the_tree(dirs: Vec<PathBuf>) -> Result<Vec<PathBuf>> {
     let check = |dir: PathBuf| {
         let dir = absolute(&dir).map_err(|error| anyhow!("cannot use {}: {error}", dir.display()))?;
         let existing = dir.ancestors().find_map(|above| above.canonicalize().ok()).unwrap_or_default();

@@ -135,6 +135,10 @@ pub(crate) fn primary(command: Primary) -> Result<()> {
     }
 }
 
+pub(crate) fn raise_level(change: Change) -> Result<()> {
+    order(change, FleetOrder::RaiseLevel).map(drop)
+}
+
 pub(crate) fn site(command: Site) -> Result<()> {
     match command {
         Site::Retire { name, lose_history: true, change } => {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use hawser_model::Name;
+use hawser_model::{Name, SiteName, Time};
 use hawser_node::{Client, Deed, HistoryReport, Request, Response, RestoreReport};
 
 use crate::args::{Running, duration};
@@ -37,6 +37,21 @@ pub(crate) struct Restore {
     /// Bring back all that was deleted beneath a directory within this time, such as 20m or 3d
     #[arg(long, value_name = "DURATION", value_parser = duration, conflicts_with = "version")]
     since: Option<Duration>,
+    /// Put back its names, bytes, attributes and dates as of a time such as "2027-01-04 10:30", or an age such as 2h
+    #[arg(long, value_name = "TIME", value_parser = crate::past::moment, conflicts_with_all = ["version", "since"])]
+    at: Option<Time>,
+    /// Undo only this user's changes, by name or number
+    #[arg(long, value_name = "USER", value_parser = hawser_node::uid_of, requires = "at")]
+    by: Option<u32>,
+    /// Undo only the changes that were made at this site
+    #[arg(long, value_name = "NAME", requires = "at")]
+    site: Option<SiteName>,
+    /// Make a copy of what it was at this path in the tree, and leave it as it is
+    #[arg(long, value_name = "PATH", requires = "at")]
+    to: Option<PathBuf>,
+    /// Go ahead without asking
+    #[arg(long, requires = "at")]
+    yes: bool,
     #[command(flatten)]
     node: Running,
     /// Print JSON
@@ -111,6 +126,28 @@ fn cat(data: &Path, path: &[Name], id: &str) -> Result<()> {
 
 pub(crate) fn restore(args: Restore) -> Result<()> {
     let (data, path) = find_past_path(args.node, &args.path)?;
+    if let Some(at) = args.at {
+        let is_mounted = |path: &PathBuf| matches!(hawser_fs::locate(path), Ok(Some(_)));
+        let leaves_mount = is_mounted(&args.path) && args.to.as_ref().is_some_and(|to| !is_mounted(to));
+        let to =
+            args.to.map(|to| crate::ask::find_path(Running { data: Some(data.clone()) }, &to)).transpose()?;
+        if leaves_mount
+            || to.as_ref().is_some_and(|(other, _)| other.canonicalize().ok() != data.canonicalize().ok())
+        {
+            bail!("--to must be in the same mount");
+        }
+        let wish = hawser_node::GoBack {
+            at,
+            by: args.by,
+            site: args.site,
+            to: to.map(|it| it.1),
+            confirmed: args.yes,
+        };
+        let is_root =
+            |dir: &PathBuf| matches!(hawser_fs::locate(dir), Ok(Some(it)) if it.inside.file_name().is_none());
+        let root = hawser_fs::locate(&args.path)?.map(|it| it.mountpoint).filter(is_root);
+        return crate::past::go_back(&data, root.as_deref(), &path, wish, args.json);
+    }
     let what = args
         .version
         .map_or(hawser_node::Restore::Deleted { since: args.since }, hawser_node::Restore::Version);
@@ -119,6 +156,10 @@ pub(crate) fn restore(args: Restore) -> Result<()> {
         other => return Err(unexpected(other)),
     };
     print::either(args.json, &report, restored)?;
+    require_whole(&report)
+}
+
+pub(crate) fn require_whole(report: &RestoreReport) -> Result<()> {
     if report.left_out > 0 {
         bail!(
             "{} could not be restored\nhint: running this again adds only what is missing",
@@ -128,7 +169,7 @@ pub(crate) fn restore(args: Restore) -> Result<()> {
     Ok(())
 }
 
-fn restored(out: &mut dyn Write, report: &RestoreReport) -> io::Result<()> {
+pub(crate) fn restored(out: &mut dyn Write, report: &RestoreReport) -> io::Result<()> {
     match report.restored {
         0 => writeln!(out, "Restored nothing at {}.", plain(&report.path))?,
         restored => writeln!(out, "Restored {} at {}.", count(restored, "item"), plain(&report.path))?,
@@ -143,6 +184,9 @@ fn restored(out: &mut dyn Write, report: &RestoreReport) -> io::Result<()> {
 
 fn in_words(out: &mut dyn Write, report: &HistoryReport) -> io::Result<()> {
     let path = plain(&report.path);
+    if let Some(from) = &report.moved_from {
+        writeln!(out, "{} has been moved to {path}: see `hawser log`.", plain(from))?;
+    }
     if !report.versions.is_empty() {
         writeln!(out, "Versions of {path}")?;
     }

@@ -1,10 +1,10 @@
 //! `hawser import`.
 
-use std::io::stdin;
+use std::io::{Write, stdin, stdout};
 use std::path::Path;
 
-use anyhow::{Result, anyhow, bail, ensure};
-use hawser_node::{Client, ImportProgress, Request, Response};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use hawser_node::{Client, ImportProgress, Mirror, MirrorMode, Mirrored, Request, Response};
 
 use crate::args::Import;
 use crate::ask::{find, find_path, unexpected};
@@ -32,21 +32,22 @@ pub(crate) fn import(args: Import) -> Result<()> {
         Ok(std::path::absolute(&args.source)?)
     });
     let directory = directory.transpose()?;
-    let mut client = Client::ask(&data, &Request::Import { directory: directory.clone(), to })?;
+    if args.mirror {
+        let source = directory
+            .context("an archive cannot be mirrored\nhint: mount the old server, and name that directory")?;
+        let mode = match (args.dry_run, args.compare) {
+            (true, _) => MirrorMode::DryRun,
+            (_, true) => MirrorMode::Compare,
+            _ => MirrorMode::Apply,
+        };
+        return mirror(Client::ask(&data, &Request::Mirror(Mirror { source, to, mode }))?, mode);
+    }
+    let client = Client::ask(&data, &Request::Import { directory: directory.clone(), to })?;
     if directory.is_none() {
         client.feed(stdin())?;
     }
 
-    let mut progress = ImportProgress::default();
-    let outcome = loop {
-        match client.next(None) {
-            Ok(Some(Response::Importing(news))) => progress = news,
-            Ok(Some(Response::Done) | None) => break Ok(()),
-            Ok(Some(other)) => break Err(unexpected(other)),
-            Err(error) => break Err(error.into()),
-        }
-        escape::progress(&summary(&progress));
-    };
+    let (progress, outcome) = follow(client, summary);
     say!("{}", summary(&progress));
     progress.problems.iter().for_each(|problem| say!("  {}", plain(problem)));
     if !progress.closed.is_empty() {
@@ -73,4 +74,51 @@ fn summary(ImportProgress { imported, bytes, unchanged, failed, altered, .. }: &
         "Imported {imported} ({:.1} MB); {unchanged} were there already; {failed} left out{altered}.",
         *bytes as f64 / 1e6
     )
+}
+
+fn mirror(client: Client, mode: MirrorMode) -> Result<()> {
+    let summary = |ImportProgress { imported, bytes, failed, mirrored, .. }: &ImportProgress| {
+        let Mirrored { changed, moved, removed, conflicts } = mirrored;
+        let counts = format!(
+            "{imported} new, {changed} changed, {moved} moved, {removed} removed, {conflicts} with a conflict copy"
+        );
+        match mode {
+            MirrorMode::Apply => {
+                format!("Brought over {:.1} MB: {counts}; {failed} left out.", *bytes as f64 / 1e6)
+            }
+            _ => format!("Yet to bring over: {counts}; {failed} left out."),
+        }
+    };
+    let ((progress, outcome), mut out) = (follow(client, summary), stdout().lock());
+    escape::progress("");
+    writeln!(out, "{}", summary(&progress))?;
+    progress
+        .problems
+        .iter()
+        .chain(&progress.remarks)
+        .try_for_each(|line| writeln!(out, "  {}", plain(line)))?;
+    outcome?;
+    let inexact = progress.failed + progress.altered;
+    ensure!(inexact == 0, "{inexact} could not be mirrored exactly\nhint: mend these and run it again");
+    let is_level = progress.imported == 0 && progress.mirrored == Mirrored::default();
+    ensure!(
+        is_level || mode != MirrorMode::Compare,
+        "the tree lacks some of the source's changes\nhint: run it without --compare"
+    );
+    Ok(())
+}
+
+/// Shows the progress until it ends.
+fn follow(mut client: Client, summary: impl Fn(&ImportProgress) -> String) -> (ImportProgress, Result<()>) {
+    let mut progress = ImportProgress::default();
+    let outcome = loop {
+        match client.next(None) {
+            Ok(Some(Response::Importing(news))) => progress = news,
+            Ok(Some(Response::Done) | None) => break Ok(()),
+            Ok(Some(other)) => break Err(unexpected(other)),
+            Err(error) => break Err(error.into()),
+        }
+        escape::progress(&summary(&progress));
+    };
+    (progress, outcome)
 }

@@ -5,16 +5,21 @@
 
 mod args;
 mod ask;
+mod backup;
 mod bucket;
 mod bundle;
 mod conflicts;
 mod escape;
+mod failover;
 mod fleet;
 mod help;
 mod history;
 mod import;
+mod in_use;
+mod link;
 mod log;
 mod memory;
+mod past;
 mod poison;
 mod print;
 mod privileges;
@@ -23,6 +28,9 @@ mod run;
 mod samba;
 mod status;
 mod trust;
+mod units;
+mod upgrade;
+mod usage;
 mod verify;
 mod yielding;
 
@@ -39,7 +47,7 @@ use escape::say;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    let command = match args::Args::try_parse() {
+    let command = match args::Args::try_parse_from(units::rejoin(std::env::args_os())) {
         Ok(args) => args.command,
         Err(help) if !help.use_stderr() => help.exit(),
         // It repeats the argument, which the shell may have made from a file's name.
@@ -54,7 +62,11 @@ fn main() -> ExitCode {
         Command::Seed(args) => run::seed(args),
         Command::Serve(args) => run::serve(args),
         Command::Retention(args) => retention::retention(args),
+        Command::Usage(args) => usage::usage(args),
+        Command::Quota(args) => usage::quota(args),
+        Command::Link(args) => link::link(args),
         Command::Poison(args) => poison::poison(args),
+        Command::Upgrade(args) => upgrade::upgrade(args),
         Command::Reset(args) => run::reset(args),
         Command::Invite(args) => ask::invite(args),
         Command::Status(args) => status::status(args),
@@ -62,9 +74,13 @@ fn main() -> ExitCode {
         Command::Resolve(args) => conflicts::resolve(args),
         Command::Unread(args) => history::unread(args),
         Command::History(args) => history::list(args),
+        Command::InUse(args) => in_use::in_use(args),
+        Command::Guard(args) => in_use::guard(args),
+        Command::Log(args) => past::log(args),
         Command::Restore(args) => history::restore(args),
         Command::Import(args) => import::import(args),
         Command::Console(node) => ask::console(node),
+        Command::Backup(command) => backup::run(command),
         Command::Bundle(command) => bundle::run(command),
         Command::Fetch(args) => ask::fetch(args),
         Command::Wait(args) => ask::wait(args),
@@ -75,10 +91,12 @@ fn main() -> ExitCode {
         Command::Node(args::Node::Restored(args)) => trust::restored(args),
         Command::Node(args::Node::TakeBucket(args)) => bucket::take(args),
         Command::Primary(command) => fleet::primary(command),
+        Command::RaiseLevel(change) => fleet::raise_level(change),
         Command::Site(command) => fleet::site(command),
         Command::Rekey(args) => fleet::rekey(args),
         Command::Recover(args) => ask::recover(args),
         Command::SambaConfig(args) => samba::print_config(args),
+        Command::SambaFailover(args) => failover::set_up(args),
         Command::Completions { shell } => help::completions(shell),
         Command::Manual { dir } => help::manual(&dir),
         Command::Gate { mount } => hawser_fs::keep_gate(&mount).map_err(Into::into),

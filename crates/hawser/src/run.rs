@@ -20,6 +20,11 @@ use crate::privileges::{become_owner_of, mount_and_become};
 /// all that a burst has started, with their memory, if they lasted much longer than this.
 const SPARE_THREADS_LAST: Duration = Duration::from_millis(250);
 
+const USUAL_DESCRIPTORS: i32 = 4096;
+
+/// In each of a node's two runtimes.
+const MAX_WORKERS: usize = 16;
+
 pub(crate) fn init(args: args::Init) -> Result<()> {
     keep_files_private(&args.node.data)?;
     let names = if args.case_insensitive { NameRules::Windows } else { NameRules::Exact };
@@ -96,6 +101,7 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
     umask(0o077.into());
     let most = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most });
+    make_room_for_descriptors();
 
     let console = args.http.map(Console::bind).transpose()?.map(Into::into);
     let gate =
@@ -103,8 +109,11 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
     let early_mount = args.user.as_ref().map(|user| mount_and_become(user, &args.mount, &args.node.data));
     let early_mount = early_mount.transpose()?.map(Into::into);
 
-    let runtime = Builder::new_multi_thread().enable_all().thread_keep_alive(SPARE_THREADS_LAST).build()?;
+    let runtime = threads().build()?;
+    hawser_net::bulk::start(&mut threads(), &runtime)?;
     runtime.spawn(crate::memory::keep_giving_back());
+    runtime.spawn_blocking(keep_a_spare_thread);
+    hawser_net::bulk::runtime().spawn_blocking(keep_a_spare_thread);
     let outcome = runtime.block_on(async {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -132,6 +141,24 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
     outcome
 }
 
+/// Once a process has threads, the kernel takes some 30 ms to double its table of descriptors, and no file opens meanwhile.
+fn make_room_for_descriptors() {
+    drop(rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), USUAL_DESCRIPTORS - 1));
+}
+
+fn threads() -> Builder {
+    let workers = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_WORKERS);
+    let mut builder = Builder::new_multi_thread();
+    builder.enable_all().worker_threads(workers).thread_keep_alive(SPARE_THREADS_LAST);
+    builder
+}
+
+/// If the machine has no process id left, a runtime queues work that blocks for the threads that it has, and panics if there are none.
+fn keep_a_spare_thread() {
+    std::thread::sleep(SPARE_THREADS_LAST * 4 / 5);
+    tokio::task::spawn_blocking(keep_a_spare_thread);
+}
+
 /// Before root is given up.
 fn start_gate(mount: &Path) -> std::io::Result<Gate> {
     let mut program = std::process::Command::new("/proc/self/exe");
@@ -140,7 +167,7 @@ fn start_gate(mount: &Path) -> std::io::Result<Gate> {
 }
 
 /// The directories above the data directory get the usual mode, so that users can reach its socket.
-fn keep_files_private(data: &Path) -> Result<()> {
+pub(crate) fn keep_files_private(data: &Path) -> Result<()> {
     if let Some(parent) = data.parent() {
         std::fs::create_dir_all(parent)
             .map_err(|error| hawser_node::Error::Io { path: parent.into(), error })?;
@@ -154,7 +181,7 @@ fn addresses(Port { listen, advertise }: Port) -> Addresses {
 }
 
 /// Warns if they are not.
-fn dialable(port: Port) -> Addresses {
+pub(crate) fn dialable(port: Port) -> Addresses {
     let addresses = addresses(port);
     if addresses.is_wildcard() {
         say!(
@@ -165,6 +192,16 @@ fn dialable(port: Port) -> Addresses {
     addresses
 }
 
-fn suggest_serving(data: &Path) {
+pub(crate) fn suggest_serving(data: &Path) {
     say!("Next: hawser serve --data {} --mount DIR", data.display());
+}
+
+#[test]
+fn the_table_of_descriptors_is_grown_beforehand() {
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+    make_room_for_descriptors();
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
+    assert!(size.trim().parse::<i32>().unwrap() >= USUAL_DESCRIPTORS);
 }

@@ -1,7 +1,7 @@
 //! `hawser samba-config`: a share for `smb.conf`. `docs/windows.md` explains it.
 
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 
@@ -24,31 +24,37 @@ pub(crate) struct Share {
     windows_acls: bool,
 }
 
-pub(crate) fn print_config(Share { mount, share, windows_acls }: Share) -> Result<()> {
-    let mount = std::path::absolute(mount)?;
+pub(crate) fn print_config(share: Share) -> Result<()> {
+    Ok(std::io::stdout().write_all(config(share)?.as_bytes())?)
+}
+
+pub(crate) fn config(Share { mount, share, windows_acls }: Share) -> Result<String> {
+    let (mount, acl_module) = (plain_path(&mount)?, if windows_acls { "acl_xattr " } else { "" });
+    Ok(format!(include_str!("samba.conf"), share = share, mount = mount, acl_module = acl_module))
+}
+
+/// An absolute path that is safe between single quotes.
+pub(crate) fn plain_path(path: &Path) -> Result<String> {
+    let path = std::path::absolute(path)?;
     // Samba expands `%`, squeezes spaces, and hands the path to a shell as root.
     let is_plain = |text: &&str| {
         text.chars().all(|c| c.is_alphanumeric() || "/-_.+@ ".contains(c))
             && !text.contains("  ")
             && !text.ends_with(' ')
     };
-    let Some(mount) = mount.to_str().filter(is_plain) else {
+    let Some(path) = path.to_str().filter(is_plain) else {
         let advice = "use only letters, digits, single spaces and -_.+@";
-        return Err(BadUsage(format!("Samba cannot be given the path {}; {advice}", mount.display())).into());
+        return Err(BadUsage(format!("Samba cannot be given the path {}; {advice}", path.display())).into());
     };
-    let acl_module = if windows_acls { "acl_xattr " } else { "" };
-    Ok(write!(
-        std::io::stdout(),
-        include_str!("samba.conf"),
-        share = share,
-        mount = mount,
-        acl_module = acl_module
-    )?)
+    Ok(path.to_owned())
 }
 
 fn share_name(text: &str) -> Result<String, &'static str> {
     let is_reserved = ["global", "homes", "printers", "ipc$"].contains(&text.to_lowercase().as_str());
     let valid =
         (1..=80).contains(&text.len()) && text.chars().all(|c| c.is_alphanumeric() || "-_$".contains(c));
-    (valid && !is_reserved).then(|| text.to_owned()).ok_or("expected letters, digits, - and _, such as ships")
+    if is_reserved {
+        return Err("Samba keeps that name for itself; expected another, such as ships");
+    }
+    valid.then(|| text.to_owned()).ok_or("expected letters, digits, - and _, such as ships")
 }

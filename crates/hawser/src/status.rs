@@ -165,6 +165,9 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
         0 => writeln!(out, "Outgoing   nothing")?,
         bytes => writeln!(out, "Outgoing   {} not yet at {primary}", size(bytes))?,
     }
+    if let Some(time) = &report.oldest_unsent {
+        writeln!(out, "           the oldest change that is not safe there is of {}", print::time(time))?;
+    }
     if let Some(seconds @ 1..) = report.catch_up_seconds {
         writeln!(out, "Caught up  in about {}", span(seconds))?;
     }
@@ -182,24 +185,49 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
         open => writeln!(out, "Conflicts  {open} open; see `hawser conflicts`")?,
     }
     crate::retention::print(out, report)?;
+    if let Some((free, all)) = report.disk_free_bytes.zip(report.disk_bytes) {
+        writeln!(out, "Disk       {} free of {}, on this node", size(free), size(all))?;
+    }
+    if let Some((time, damaged)) = report.last_scrub.as_ref().zip(report.last_scrub_damaged) {
+        writeln!(out, "Scrubbed   {}, and found {}", print::time(time), count(damaged, "damaged piece"))?;
+    }
+    for quota in report.quotas_nearly_full.iter().take(CHILDREN) {
+        writeln!(out, "Quota      {}", crate::usage::spell_quota(quota))?;
+    }
     writeln!(out, "Digest     {}", report.tree_digest)?;
+    if let (Some(release), Some(level)) = (&report.release, report.level) {
+        let next =
+            report.next_level.map(|next| format!("; every site knows {next}, so see `hawser raise-level`"));
+        writeln!(out, "Release    {release}, at level {level}{}", next.unwrap_or_default())?;
+    }
 
     let names =
         report.nodes.iter().map(|node| &node.address).chain(report.peers.iter().map(|peer| &peer.site));
     let width = names.map(String::len).max().unwrap_or(0);
+    let runs = |release: &Option<String>| match release {
+        Some(other) if *release != report.release => format!("; runs {other}"),
+        None if report.release.is_some() => "; release unknown".to_owned(),
+        _ => String::new(),
+    };
     writeln!(out, "\nNodes")?;
     for node in &report.nodes {
         let here = if node.this_node { " (this node)" } else { "" };
         let behind =
             node.entries_behind.map_or(String::new(), |it| format!(", {} behind", count(it, "entry")));
-        writeln!(out, "  {:width$}  {}{behind}{here}", node.address, node.role)?;
+        writeln!(out, "  {:width$}  {}{behind}{here}{}", node.address, node.role, runs(&node.release))?;
     }
     writeln!(out, "\nOther sites")?;
     if report.peers.is_empty() {
         writeln!(out, "  none yet; add one with `hawser invite --site NAME`")?;
     }
     for other in &report.peers {
-        writeln!(out, "  {:width$}  {}", other.site, peer(other, report.links_unknown))?;
+        writeln!(
+            out,
+            "  {:width$}  {}{}",
+            other.site,
+            peer(other, report.links_unknown),
+            runs(&other.release)
+        )?;
     }
     report.retired.iter().try_for_each(|site| writeln!(out, "  {site:width$}  retired"))
 }
@@ -272,6 +300,9 @@ fn path(out: &mut dyn Write, report: &PathReport) -> io::Result<()> {
     report.locks.iter().try_for_each(|lock| writeln!(out, "  {}", plain(&lock.to_string())))?;
     if report.incoming && !report.locks.is_empty() {
         writeln!(out, "  other sites' changes to it are shown once it is unlocked")?;
+    }
+    for notice in &report.open_elsewhere {
+        writeln!(out, "  {}", crate::in_use::describe(notice))?;
     }
     if report.conflict {
         writeln!(out, "  it has an open conflict; see `hawser conflicts`")?;

@@ -1,7 +1,7 @@
 //! A directory on this machine as a source. Links are copied, never followed.
 
 use std::collections::HashSet;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
 use std::os::unix::ffi::OsStringExt;
@@ -17,11 +17,9 @@ use crate::handle::Handle;
 use crate::packer::{Found, MAX_PATH_BYTES, Packer};
 
 pub(crate) fn read(top: &Path, data: &Path, packer: &mut Packer) -> Result<(), Error> {
-    let (top, own) = (Handle::resolve(top)?, own_files(data)?);
-    refuse_within(&top, &own)?;
-    fs::read_dir(top.path())?;
+    let (top, bounds) = open(top, data)?;
     packer.add(describe(Path::new(""), &top)?, Body::Directory)?;
-    let mut walk = Walk { device: top.stat.dev(), own, packer, unread: Vec::new() };
+    let mut walk = Walk { bounds, packer, unread: Vec::new() };
     walk.list(top, Path::new(""))?;
     while let Some(directory) = walk.unread.pop() {
         match directory.reach() {
@@ -30,6 +28,37 @@ pub(crate) fn read(top: &Path, data: &Path, packer: &mut Packer) -> Result<(), E
         }
     }
     Ok(())
+}
+
+/// What a source must not lead into.
+pub(crate) struct Bounds {
+    device: u64,
+    own: HashSet<(u64, u64)>,
+}
+
+impl Bounds {
+    pub fn check(&self, handle: &Handle) -> Result<(), &'static str> {
+        if self.own.contains(&handle.id()) {
+            Err("it is this node's own data")
+        } else if handle.stat.is_dir() && handle.stat.dev() != self.device {
+            // It might be the tree itself, and the import would then never end.
+            Err("it is another file system; import it by itself")
+        } else {
+            Ok(())
+        }
+    }
+}
+
+pub(crate) fn open(top: &Path, data: &Path) -> io::Result<(Handle, Bounds)> {
+    let (top, own) = (Handle::resolve(top)?, own_files(data)?);
+    refuse_within(&top, &own)?;
+    fs::read_dir(top.path())?;
+    let device = top.stat.dev();
+    Ok((top, Bounds { device, own }))
+}
+
+pub(crate) fn names<T: FromIterator<OsString>>(directory: &Handle) -> io::Result<T> {
+    fs::read_dir(directory.path())?.map(|entry| Ok(entry?.file_name())).collect()
 }
 
 /// The node's data directory and what is directly in it, such as its keys. They may have other names too.
@@ -49,8 +78,7 @@ fn refuse_within(top: &Handle, own: &HashSet<(u64, u64)>) -> io::Result<()> {
 }
 
 struct Walk<'a> {
-    device: u64,
-    own: HashSet<(u64, u64)>,
+    bounds: Bounds,
     packer: &'a mut Packer,
     unread: Vec<Unread>,
 }
@@ -78,9 +106,9 @@ impl Unread {
 impl Walk<'_> {
     fn list(&mut self, directory: Handle, path: &Path) -> Result<(), Error> {
         let directory = Rc::new(directory);
-        let names = fs::read_dir(directory.path())
-            .and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>());
-        for name in names.or_else(|error| self.packer.problem(path, error).map(|()| Vec::new()))? {
+        for name in
+            names(&directory).or_else(|error| self.packer.problem(path, error).map(|()| Vec::new()))?
+        {
             let path = path.join(&name);
             match directory.child(&name) {
                 Ok(handle) => self.add(&directory, &path, &handle)?,
@@ -92,11 +120,8 @@ impl Walk<'_> {
 
     fn add(&mut self, parent: &Rc<Handle>, path: &Path, handle: &Handle) -> Result<(), Error> {
         let (stat, packer) = (&handle.stat, &mut *self.packer);
-        if self.own.contains(&handle.id()) {
-            return packer.problem(path, "it is this node's own data");
-        } else if stat.is_dir() && stat.dev() != self.device {
-            // It might be the tree itself, and the import would then never end.
-            return packer.problem(path, "it is another file system; import it by itself");
+        if let Err(reason) = self.bounds.check(handle) {
+            return packer.problem(path, reason);
         }
         match describe(path, handle).and_then(|found| Ok((found, body(handle)?))) {
             Err(error) => packer.problem(path, error),
@@ -115,7 +140,7 @@ impl Walk<'_> {
     }
 }
 
-fn describe<'a>(path: &'a Path, handle: &Handle) -> io::Result<Found<'a>> {
+pub(crate) fn describe<'a>(path: &'a Path, handle: &Handle) -> io::Result<Found<'a>> {
     let (stat, whole) = (&handle.stat, handle.path());
     let mut attrs = Attrs::new((stat.mode() & 0o7777) as u16, stat.uid(), stat.gid());
     match xattr::list_deref(&whole) {
@@ -135,11 +160,11 @@ fn describe<'a>(path: &'a Path, handle: &Handle) -> io::Result<Found<'a>> {
 }
 
 /// A file that fails at its end unless it is still as it was listed. People may be working in the source.
-struct Steady<'a>(File, &'a Metadata);
+pub(crate) struct Steady<'a>(File, &'a Metadata);
 
 impl<'a> Steady<'a> {
     /// It does not wait for whoever holds a lease on the file.
-    fn open(handle: &'a Handle) -> io::Result<Self> {
+    pub fn open(handle: &'a Handle) -> io::Result<Self> {
         let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
         Ok(Self(rustix::fs::open(handle.path(), flags, Mode::empty())?.into(), &handle.stat))
     }
@@ -158,7 +183,7 @@ impl Read for Steady<'_> {
 }
 
 /// `None` for a regular file.
-fn body(handle: &Handle) -> io::Result<Option<Body>> {
+pub(crate) fn body(handle: &Handle) -> io::Result<Option<Body>> {
     let stat = &handle.stat;
     Ok(match stat.file_type() {
         kind if kind.is_dir() => Some(Body::Directory),

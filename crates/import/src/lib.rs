@@ -3,6 +3,7 @@
 //! One thread reads the source and stores its bytes. Meanwhile earlier batches are made durable on a
 //! majority, and still earlier ones are named. Nothing that the tree had before is replaced or opened up, so an
 //! import that was interrupted is simply run again. All that is not carried over exactly is in its [`Progress`].
+//! A [`mirror`] also follows the source's later changes.
 
 mod archive;
 mod attributes;
@@ -10,6 +11,7 @@ mod directory;
 mod handle;
 mod header;
 mod memory;
+mod mirror;
 mod packer;
 mod report;
 
@@ -24,6 +26,7 @@ use hawser_tree::{CallError, placeholder};
 use tokio::sync::{mpsc, watch};
 
 pub use header::{TAR_BLOCK_BYTES, tar_header};
+pub use mirror::{Mirror, Mirrored, Mode, mirror};
 use packer::{Batch, Packer};
 pub use report::Progress;
 use report::{Extent, Finding, Ledger};
@@ -74,6 +77,17 @@ pub enum Error {
          hint: name a new directory with --to, or make an archive that begins with its top directory"
     )]
     TooManyWaiting,
+    /// What a mirror remembers cannot be read or written.
+    #[error("cannot use the memory of earlier passes, in `mirrors` of the data directory: {0}")]
+    Memory(#[from] fjall::Error),
+    /// Its memory is in use.
+    #[error("another pass of this mirror is running")]
+    PassRunning,
+    /// Mirroring it would remove everything.
+    #[error(
+        "the source is another directory than at the last pass, and has none of its names\nhint: is the old server mounted?"
+    )]
+    OtherSource,
     /// Nobody is waiting for it any more.
     #[error("the import was abandoned")]
     Abandoned,
@@ -106,6 +120,8 @@ pub async fn import(
     let (securing, loading) =
         tokio::join!(secure(site, batches, secured), load(site, to_load, owner, &mut ledger, progress));
     progress.send_replace(ledger.close());
+    // Until then a mount may still show a directory's earlier attributes.
+    site.settle().await;
     loading.and(securing)?;
     reading.await.expect("reading does not panic")
 }

@@ -34,6 +34,9 @@ pub struct Progress {
     /// Where the tree has more than the source, or was left as it was on purpose.
     #[serde(with = "Added::<9320>")]
     pub remarks: Vec<String>,
+    /// Only a mirror has these.
+    #[serde(with = "Added::<9377>")]
+    pub mirrored: crate::Mirrored,
 }
 
 impl Progress {

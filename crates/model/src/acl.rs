@@ -140,6 +140,21 @@ impl Attrs {
         self.xattrs.extend(is_directory.then(|| (DEFAULT_ACL.to_vec(), default.encode())));
     }
 
+    /// Whether its access list may deny any of `rights` to somebody whom the mode alone would give it.
+    pub fn list_withholds(&self, rights: u16) -> bool {
+        let Some(Acl(rules)) = self.acl() else { return self.xattrs.contains_key(ACCESS_ACL) };
+        let (mask, others) = (self.mode >> 3 & 0o7, self.mode & 0o7);
+        rules.iter().any(|rule| {
+            let by_mode = match rule.tag {
+                USER if rule.id != self.uid => mask | others,
+                OWN_GROUP => mask,
+                GROUP if rule.id != self.gid => others,
+                _ => 0,
+            };
+            by_mode & rights & !(rule.rights & mask) != 0
+        })
+    }
+
     /// Whether Linux would give all of `rights` (4 read, 2 write, 1 execute) to a user without privileges.
     pub fn grants(&self, uid: u32, groups: &[u32], rights: u16) -> bool {
         let enough = |granted: u16| granted & rights == rights;
@@ -189,6 +204,22 @@ mod tests {
         for bad in [without(MASK), without(OWNER), list(&reversed), list(&SHARED)[..59].to_vec(), Vec::new()]
         {
             assert_eq!(Acl::decode(&bad), None);
+        }
+    }
+
+    #[test]
+    fn a_list_withholds_a_right_only_if_somebody_has_less_than_by_the_mode() {
+        for bits in 0..32 {
+            let [user, own_group, group, mask, others] = [0, 1, 2, 3, 4].map(|at| bits >> at & 1 | 4);
+            let plain = Attrs::new(0o700 | mask << 3 | others, 10, 20);
+            let mut listed = plain.clone();
+            let named = [(USER, user, 11), (OWN_GROUP, own_group, 0), (GROUP, group, 30)];
+            listed.xattrs.insert(ACCESS_ACL.to_vec(), list(&[&SHARED[..1], &named, &SHARED[5..]].concat()));
+            let has_less = |uid| {
+                let groups = [&[][..], &[20], &[30], &[20, 30]];
+                groups.iter().any(|groups| plain.grants(uid, groups, 1) && !listed.grants(uid, groups, 1))
+            };
+            assert_eq!(listed.list_withholds(1), (10..13).any(has_less), "{bits:05b}");
         }
     }
 

@@ -6,7 +6,7 @@
 //! that are set follow the whole record in a *trailer*, each under its field's number and the count of that field's
 //! earlier occurrences. If only the third version in a row has field 4711, the trailer is `{(4711, 2): value}`.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
 use serde::de::{DeserializeOwned, Error};
@@ -41,6 +41,7 @@ struct Scope {
 thread_local! {
     /// Serde has no other way to hand state down to a field.
     static SCOPE: RefCell<Option<Scope>> = const { RefCell::new(None) };
+    static SKIPS_UNKNOWN: Cell<bool> = const { Cell::new(false) };
 }
 
 impl<const NUMBER: u16> Added<NUMBER> {
@@ -110,7 +111,11 @@ pub(crate) fn put_record<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, record: &T)
 pub(crate) fn take_record<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, DecodeError> {
     let malformed = |reason: &str| DecodeError::Malformed(reason.to_owned());
     let mut rest = bytes;
-    let record = in_scope(Trailer::new(), || codec::take_field(&mut rest)).0?;
+    // Outside any scope added fields have their defaults too, and making one costs as much as decoding a small row.
+    let record = match SCOPE.with_borrow(Option::is_some) {
+        true => in_scope(Trailer::new(), || codec::take_field(&mut rest)).0?,
+        false => codec::take_field(&mut rest)?,
+    };
     if rest.is_empty() {
         return Ok(record);
     }
@@ -119,10 +124,17 @@ pub(crate) fn take_record<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, De
     let trailer = trailer.ok_or_else(|| malformed("bytes follow its end"))?;
     let (record, unclaimed) = in_scope(trailer, || codec::take_field(&mut bytes));
     // To skip a field would change the record's hash, and lose the field when the record is next written.
-    unclaimed
-        .is_empty()
+    (unclaimed.is_empty() || SKIPS_UNKNOWN.get())
         .then_some(record?)
         .ok_or_else(|| malformed("it has a field that this release does not know"))
+}
+
+/// Has `decode` pass over the fields that this release does not know.
+pub(crate) fn skipping_unknown<T>(decode: impl FnOnce() -> T) -> T {
+    let before = SKIPS_UNKNOWN.replace(true);
+    let decoded = decode();
+    SKIPS_UNKNOWN.set(before);
+    decoded
 }
 
 /// Returns what `work` leaves of `trailer`. Scopes nest, since an added value is a record of its own.

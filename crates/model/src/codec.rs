@@ -47,6 +47,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     }
 }
 
+/// Like [`decode`], for a record that is only shown to somebody. It skips the fields that a later release has added.
+pub fn decode_for_display<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    added::skipping_unknown(|| decode(bytes))
+}
+
 /// Appends part of a record, for a format that lays its fields out by itself.
 ///
 /// # Panics

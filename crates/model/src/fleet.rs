@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Csn, NameRules, SignedFounding, SiteId, Succession, Tenure};
+use crate::{Csn, Level, NameRules, Release, Rule, SignedFounding, SiteId, Succession, Tenure};
 
 const MAX_ADDRESSES: usize = 32;
 const MAX_ADDRESS_BYTES: usize = 300;
@@ -89,6 +89,12 @@ pub struct Genesis {
     pub primary: Member,
     /// The owner and group that the root directory starts with.
     pub root_owner: (u32, u32),
+    /// For a fleet that is older than data format 55, what keeps its conflict copies under the names that they had.
+    #[serde(with = "crate::Added::<5112>")]
+    pub tag_format: Option<u8>,
+    /// The level at which it began: the highest that its founder knew.
+    #[serde(with = "crate::Added::<4910>")]
+    pub level: Level,
 }
 
 /// A change to the fleet, carried by a log entry.
@@ -136,6 +142,15 @@ pub enum FleetChange {
     },
     /// The author's site has honoured the token with this id. It is in the log so that it outlives a restore.
     Claim([u8; 16]),
+    /// The author's site says what its oldest node runs.
+    Runs(Release),
+    /// The primary lets every site use what this level adds.
+    Level(Level),
+    /// The primary sets quotas, or rules for links. Any site may set those for its own link.
+    Rules(Vec<Rule>),
+    /// Like [`Self::Rekey`], with a key that only nodes of that generation have. Entries of the site that no such key
+    /// has endorsed replace and remove nothing. A new authority gives the generation one more key.
+    Revoke(SiteId, u32, SiteKey),
 }
 
 impl FleetChange {
@@ -144,6 +159,9 @@ impl FleetChange {
         let addresses = match self {
             Self::Admit(member) => member.addresses.as_slice(),
             Self::Found { founding, .. } if !founding.founding.is_valid() => return false,
+            Self::Rules(rules) => {
+                return rules.len() <= crate::MAX_RULE_ITEMS && rules.iter().all(Rule::is_valid);
+            }
             Self::Addresses(addresses) | Self::Found { addresses, .. } => addresses,
             _ => &[],
         };

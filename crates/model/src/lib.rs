@@ -15,10 +15,14 @@ mod entry;
 mod fleet;
 mod founding;
 mod id;
+mod membership;
 mod name;
+mod notice;
 mod nt_acl;
 mod office;
 mod op;
+mod release;
+mod rule;
 mod time;
 
 pub use access_change::AccessChange;
@@ -31,7 +35,13 @@ pub use entry::{Entry, EntryError, MAX_OPS_PER_ENTRY, Moment, Sealed};
 pub use fleet::{BadSiteName, FleetChange, FleetId, Genesis, Member, SiteKey, SiteName};
 pub use founding::{Founding, SignedFounding};
 pub use id::{Csn, EntryId, Lamport, NodeId, ObjectId, Origin, Seen, SiteId, VersionId};
+pub use membership::MEMBER_XATTR;
 pub use name::{MAX_NAME_BYTES, Name, NameError, NameRules};
+pub use notice::{Document, MAX_NOTICES, Notice, Notices};
 pub use office::{SealedAuthority, Succession, Tenure};
 pub use op::{Absence, Action, Keeper, Op, Place};
+pub use release::{Level, Release};
+pub use rule::{
+    Account, Cap, LEAST_RATE, LinkRule, LinkRules, MAX_RULE_ITEMS, MAX_RULE_PATH_BYTES, Rule, Selection,
+};
 pub use time::Time;

@@ -172,6 +172,11 @@ pub struct Keeper {
 }
 
 impl Action {
+    /// Whether it sets attributes or a modification time, and nothing else.
+    pub fn changes_attributes(&self) -> bool {
+        matches!(self, Self::SetAttrs(_) | Self::SetAccess(_) | Self::ReplaceAttrs(_))
+    }
+
     /// Whether it can bring a deleted file back without giving it new bytes.
     pub fn may_revive(&self) -> bool {
         matches!(self, Self::Move { .. } | Self::Keep | Self::Reinstate)

@@ -16,11 +16,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::greeting::{self, Purpose};
 use crate::socket::{Connected, Dial};
-use crate::{Net, Shared, Stream, frame, relay, socket, violation, within};
+use crate::{Net, Shared, Stream, bulk, frame, relay, socket, violation, within};
 
 /// The longest request or reply.
 pub const MAX_CALL_BYTES: usize = 64 << 20;
@@ -54,7 +55,7 @@ pub enum Service {
     Scrub,
     /// Questions about the files that are open on a node.
     Mount,
-    /// Whether a step of the site log has failed on a node.
+    /// Whether a step that has failed on the leader passes on another node.
     Poison,
     /// The digests of what a node has lately shown.
     Digests,
@@ -120,6 +121,9 @@ impl Net {
         if request.len() > MAX_CALL_BYTES {
             return Err(CallError::TooLarge);
         }
+        if service == Service::Pieces {
+            bulk::note_moved(request.len());
+        }
         let (reply_to, reply) = oneshot::channel();
         let queued = self.queue_for(to, service).send((request, reply_to)).await;
         queued.map(|()| Reply(reply)).map_err(|_| CallError::Unreachable("the connection closed".into()))
@@ -140,6 +144,13 @@ impl Net {
         callers.retain(|_, queue| !queue.is_closed());
         let open = || {
             let (queue, requests) = mpsc::channel(QUEUED_REQUESTS);
+            // Whoever happens to call first, people's calls will share the connection.
+            let runtime = match service {
+                Service::Pieces => bulk::runtime(),
+                _ if bulk::is_current() => self.shared.runtime.clone(),
+                _ => Handle::current(),
+            };
+            let _entered = runtime.enter();
             self.shared.spawn(connection(self.shared.clone(), to.clone(), service, requests));
             queue
         };
@@ -203,9 +214,13 @@ async fn introduce(shared: &Shared, tcp: TcpStream, to: &NodeAddr, service: Serv
         if Peer::of(stream.get_ref().1).is_none_or(|peer| peer.generation != identity.me.generation) {
             return Err(violation("one of the two has yet to be given the site's new keys"));
         }
-        let purpose = Purpose::Calls { node: to.id, service, from, protocol: greeting::PROTOCOL };
+        let purpose =
+            Purpose::Calls { node: to.id, service, from, protocol: 0, release: Some(shared.release()) };
         greeting::greet(&mut stream, purpose).await?;
-        greeting::welcome(&mut stream).await.map(|()| stream)
+        let (verdict, theirs) = greeting::welcome_and_release(&mut stream).await?;
+        let answerer = Peer::of(stream.get_ref().1).map_or(to.id, |peer| peer.node);
+        shared.meet(answerer, theirs);
+        verdict.map(|()| stream).map_err(io::Error::other)
     })
     .await
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use hawser_model::{Added, NodeId, SiteId, Tenure, codec};
+use hawser_model::{Added, NodeId, Release, SiteId, Tenure, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -15,19 +15,19 @@ use crate::{Service, Stream, frame, violation};
 
 const MAX_GREETING_BYTES: usize = 512;
 
-/// Of what a site's nodes say to each other, and write in its log. 7106f08 has 0.
-pub(crate) const PROTOCOL: u32 = 1;
-
-/// What a connection is for.
+/// What a connection is for. Every release must be able to read it, so its variants never change again.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Purpose {
-    /// `from` is where the caller listens.
+    /// `from` is where the caller listens. If it names its release, the answer is followed by the other end's.
     Calls {
         node: NodeId,
         service: Service,
         from: String,
+        /// No longer written.
         #[serde(with = "Added::<5103>")]
         protocol: u32,
+        #[serde(with = "Added::<5104>")]
+        release: Option<Release>,
     },
     Link,
     Join,
@@ -55,7 +55,7 @@ pub(crate) enum Refusal {
     Retired(Tenure),
     #[error("the relay does not reach that node either")]
     NoPath,
-    #[error("it runs another release of Hawser; all nodes must run the same")]
+    #[error("it runs another release of Hawser, and the two have no level in common")]
     OtherRelease,
 }
 
@@ -98,6 +98,19 @@ pub(crate) async fn purpose(stream: &mut (impl AsyncRead + Unpin)) -> io::Result
 
 pub(crate) async fn welcome(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
     receive::<Result<(), Refusal>>(stream).await?.map_err(io::Error::other)
+}
+
+pub(crate) async fn name_release(stream: &mut (impl AsyncWrite + Unpin), release: Release) -> io::Result<()> {
+    frame::send(stream, &codec::encode(&release)).await
+}
+
+/// The answer to [`Purpose::Calls`].
+pub(crate) async fn welcome_and_release(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> io::Result<(Result<(), Refusal>, Release)> {
+    let verdict: Result<(), Refusal> = receive(stream).await?;
+    let release = receive(stream).await.map_err(|error| verdict.map_or_else(io::Error::other, |()| error))?;
+    Ok((verdict, release))
 }
 
 async fn receive<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {

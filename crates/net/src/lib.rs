@@ -5,6 +5,7 @@
 //! deliveries for either, and a client without a certificate may only ask to join.
 
 mod bind;
+pub mod bulk;
 mod call;
 mod delivery;
 mod frame;
@@ -14,6 +15,7 @@ mod link;
 mod listen;
 mod names;
 mod relay;
+mod releases;
 mod serve;
 mod socket;
 mod unproven;
@@ -32,8 +34,8 @@ pub use call::{CallError, MAX_CALL_BYTES, NodeAddr, Reply, Service};
 pub use delivery::Delivery;
 pub use join::{ask_any_to_join, ask_to_join};
 pub use link::{
-    FAR_AWAY, Lane, LaneReceiver, LaneSender, Link, LinkClosed, Links, MAX_MESSAGE_BYTES, Route, Slot,
-    Traffic, Trouble,
+    Appetite, FAR_AWAY, Lane, LaneReceiver, LaneSender, Link, LinkClosed, Links, MAX_MESSAGE_BYTES, Route,
+    Slot, Traffic, Trouble,
 };
 pub use names::{Names, Remembered};
 pub use unproven::Unproven;
@@ -61,8 +63,11 @@ struct Shared {
     callers: call::Callers,
     strays: call::Strays,
     relays: Mutex<relay::Relays>,
+    releases: Mutex<releases::Releases>,
     handlers: serve::Handlers,
     homes: serve::Homes,
+    /// The runtime in which the port was opened.
+    runtime: tokio::runtime::Handle,
     doorman: Mutex<Option<join::Doorman>>,
     receiver: Mutex<Option<delivery::Receiver>>,
     gateway: Mutex<Weak<link::Keeper>>,
@@ -94,8 +99,10 @@ impl Net {
             callers: call::Callers::default(),
             strays: call::Strays::default(),
             relays: Mutex::default(),
+            releases: Mutex::default(),
             handlers: serve::Handlers::default(),
-            homes: serve::Homes::default(),
+            homes: serve::Homes::new([(Service::Pieces, bulk::runtime())].into()),
+            runtime: tokio::runtime::Handle::current(),
             doorman: Mutex::default(),
             receiver: Mutex::default(),
             gateway: Mutex::default(),

@@ -42,7 +42,11 @@ pub(crate) async fn accept_all(shared: Arc<Shared>, listener: TcpListener) {
             }
         };
         let shared = shared.clone();
-        let task = tokio::spawn(shared.stopped.clone().run_until_cancelled_owned(async move {
+        let runtime = match arrival {
+            Arrival::Tcp(_) => shared.runtime.clone(),
+            Arrival::Quic(..) => crate::bulk::runtime(),
+        };
+        let task = runtime.spawn(shared.stopped.clone().run_until_cancelled_owned(async move {
             let admitted = match arrival {
                 Arrival::Tcp(tcp) => within(GREETING_LIMIT, admit(&shared, tcp)).await,
                 Arrival::Quic(port, incoming) => {
@@ -95,25 +99,27 @@ async fn admit(shared: &Arc<Shared>, tcp: TcpStream) -> io::Result<()> {
     let (me, peer) = (shared.identity.me, Peer::of(stream.get_ref().1));
     let is_neighbour = |peer: Peer| (peer.site, peer.generation) == (me.site, me.generation);
     let refusal = match (greeting::purpose(&mut stream).await?, peer) {
-        (Purpose::Calls { from, protocol, .. }, Some(peer))
-            if is_neighbour(peer) && protocol != greeting::PROTOCOL =>
-        {
-            // It calls again at once.
-            static SAID: std::sync::Once = std::sync::Once::new();
-            SAID.call_once(|| tracing::error!(node = from, error = %Refusal::OtherRelease, "refused a node of this site"));
-            Refusal::OtherRelease
-        }
-        (Purpose::Calls { node, service, from, .. }, Some(peer)) if is_neighbour(peer) => {
+        (Purpose::Calls { node, service, from, release, .. }, Some(peer)) if is_neighbour(peer) => {
             shared.names.note_caller(&from, host);
-            if node != me.node {
+            let agreed = release.and_then(|theirs| shared.meet(peer.node, theirs));
+            let verdict = if agreed.is_none() {
+                // It calls again at once.
+                static SAID: std::sync::Once = std::sync::Once::new();
+                SAID.call_once(|| tracing::error!(node = from, error = %Refusal::OtherRelease, "refused a node of this site"));
+                Err(Refusal::OtherRelease)
+            } else if node != me.node {
                 shared.strays.lock().insert(peer.node, (from, Instant::now()));
-                Refusal::OtherNode
+                Err(Refusal::OtherNode)
             } else if shared.handlers.lock().contains_key(&service) {
-                greeting::answer(&mut stream, Ok(())).await?;
-                return serve::take_on(shared, stream, peer.node, service);
+                Ok(())
             } else {
-                Refusal::Starting
+                Err(Refusal::Starting)
+            };
+            greeting::answer(&mut stream, verdict).await?;
+            if release.is_some() {
+                greeting::name_release(&mut stream, shared.release()).await?;
             }
+            return verdict.map_or(Ok(()), |()| serve::take_on(shared, stream, peer.node, service));
         }
         (Purpose::Relay { to }, Some(peer)) if is_neighbour(peer) => {
             return relay::answer(shared, stream, to).await;

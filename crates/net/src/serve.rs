@@ -79,6 +79,9 @@ async fn answer_all(shared: &Shared, stream: Stream, caller: NodeId, service: Se
         loop {
             let number = reader.read_u64().await?;
             let request = frame::read(&mut reader, MAX_CALL_BYTES).await?;
+            if service == Service::Pieces {
+                crate::bulk::note_moved(request.len());
+            }
             let share = in_hand.clone().acquire_many_owned(request.len().max(LEAST_REQUEST_BYTES) as u32);
             let share = share.await.map_err(io::Error::other)?;
             let Some(handler) = shared.handlers.lock().get(&service).cloned() else { return Ok(()) };

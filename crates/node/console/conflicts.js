@@ -1,7 +1,10 @@
 // What did not turn out as somebody asked, and the ways to settle each.
 
 import { action } from "./actions.js";
-import { api, badge, card, count, el, faint, when, who } from "./parts.js";
+import { finished, settled } from "./jobs.js";
+import { api, badge, bytes, card, count, download, el, faint, searchBox, table, when, who } from "./parts.js";
+
+const PER_PAGE = 100;
 
 // Each choice's label, and what to ask first if it removes something.
 const CHOICES = {
@@ -12,21 +15,65 @@ const CHOICES = {
   dismiss: ["Leave it as it is"],
 };
 
-export async function conflicts() {
-  const { total, first } = await api("conflicts");
-  const button = (conflict, choice) => {
-    const [label, question] = CHOICES[choice] ?? [choice];
-    const settle = async () => (await api("resolve", { id: conflict.id, choice })).summary;
-    return action(`${choice} ${conflict.id}`, label, question?.(conflict), settle);
-  };
+// The ids that are ticked. An id names nothing once either version has changed.
+const ticked = new Set();
+addEventListener("hashchange", () => ticked.clear());
+
+export async function conflicts({ jobs, query }) {
+  const asked = new URLSearchParams(query);
+  const [search, skip] = [asked.get("search") ?? "", Math.max(0, parseInt(asked.get("skip")) || 0)];
+  const queryFor = (changes) => `conflicts?${new URLSearchParams({ search, skip, ...changes })}`;
+  const { total, first } = await api(queryFor());
+  const pages = () => el("p", { class: "pages" },
+    skip > 0 && el("a", { href: `#${queryFor({ skip: Math.max(0, skip - PER_PAGE) })}` }, "Previous page"),
+    skip + PER_PAGE < total && el("a", { href: `#${queryFor({ skip: skip + PER_PAGE })}` }, "Next page"));
+  async function tickAll() {
+    for (const id of (await api(queryFor({ ids: true }))).ids) ticked.add(id);
+    return "";
+  }
   return [
-    el("h1", {}, "Conflicts", total > first.length && faint(`: the first ${first.length} of ${count(total)}`)),
-    !total && card(null, faint("None is open here.")),
-    first.map((conflict) => el("section", { "data-id": conflict.id },
-      el("h2", {}, conflict.path),
-      el("p", {}, badge("bad", conflict.kind), faint(`${who(conflict)}, ${when(conflict.time)}`)),
-      el("p", {}, conflict.summary),
-      conflict.copy_path && el("p", {}, faint(`The copy, which is ${conflict.site}'s: `), conflict.copy_path),
-      conflict.choices.map((choice) => button(conflict, choice)))),
+    el("h1", {}, "Conflicts", first.length > 0 && total > first.length && faint(`: ${count(skip + 1)} to ${count(skip + first.length)} of ${count(total)}`)),
+    (total > 1 || search) && el("section", { class: "tools" },
+      searchBox("Search paths, people and sites", search, (search) => `#${queryFor({ search, skip: 0 })}`),
+      ticked.size ? forTicked() : total > 1 && action("tick all", `Select all ${count(total)}`, null, tickAll)),
+    !total && card(null, faint(search ? "None matches." : "None is open here.")),
+    pages(),
+    first.map(entry),
+    pages(),
+    finished(jobs, "resolve"),
   ];
+}
+
+function forTicked() {
+  const ids = [...ticked];
+  const button = ([choice, [label]]) => action(`all ${choice}`, label, `${label}, for each of ${count(ids.length)} conflicts?`, async () => {
+    ticked.clear();
+    return settled(await api("resolve", { ids, choice }));
+  });
+  return el("div", {}, el("b", {}, `${count(ids.length)} selected: `), Object.entries(CHOICES).map(button),
+    action("tick none", "Select none", null, async () => ticked.clear() ?? ""));
+}
+
+function entry(conflict) {
+  const { id, path, copy_path } = conflict;
+  const button = (choice) => {
+    const [label, question] = CHOICES[choice] ?? [choice];
+    return action(`${choice} ${id}`, label, question?.(conflict), async () => (await api("resolve", { id, choice })).summary);
+  };
+  const side = (which, path) => {
+    const [{ saved, size }, name] = [conflict[which], path.split("/").pop()];
+    const fetch = async () => (await download(`conflicts/${id}/${which}`, name)) ?? "";
+    return [[faint(`The ${which}: `), name], who(saved), when(saved.time), size !== null && bytes(size),
+      size !== null && action(`download ${which} ${id}`, `Download the ${which}`, null, fetch)];
+  };
+  function change({ target }) {
+    ticked[target.checked ? "add" : "delete"](id);
+    dispatchEvent(new Event("changed"));
+  }
+  const box = el("input", { type: "checkbox", "aria-label": `Select ${copy_path ?? path}`, change, ...(ticked.has(id) && { checked: "" }) });
+  return el("section", { "data-id": id, class: "conflict" },
+    el("h2", {}, el("label", {}, box, path)),
+    el("p", {}, badge("bad", conflict.kind), conflict.summary, " ", faint(when(conflict.time))),
+    conflict.original && conflict.copy && table(["Version", "By", "Saved", ">Size", ">"], [side("original", path), side("copy", copy_path)]),
+    conflict.choices.map(button));
 }

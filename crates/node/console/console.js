@@ -1,9 +1,11 @@
 // Signing in, and keeping the page that the address names up to date.
 
-import { guardActions } from "./actions.js";
+import { redraw } from "./actions.js";
 import { conflicts } from "./conflicts.js";
-import { files, history as past, restoring } from "./files.js";
+import { files } from "./files.js";
 import { fleet } from "./fleet.js";
+import { history as past } from "./history.js";
+import { running } from "./jobs.js";
 import { SignedOut, api, card, el, notify, when } from "./parts.js";
 
 const PAGES = { fleet, files, history: past, conflicts };
@@ -12,13 +14,14 @@ const REFRESH_MS = 2000;
 const PATIENCE_MS = 8000;
 
 const main = document.querySelector("main");
-let turn = 0, timer, overdue, answeredAt, drawn, wasFailing;
+let turn = 0, timer, overdue, answeredAt, drawn, drawnFor, wasFailing;
 
 function signIn() {
   const field = el("input", { type: "password", "aria-label": "Credential", autocomplete: "off" });
   const submit = (event) => {
     event.preventDefault();
     sessionStorage.credential = field.value.trim().replace(/.*#key=/, "");
+    field.blur();
     draw();
   };
   return card("Sign in",
@@ -44,7 +47,7 @@ async function draw() {
   }
   const mine = ++turn;
   clearTimeout(timer);
-  const [route, from] = location.hash.slice(1).split("?");
+  const [route, query = ""] = location.hash.slice(1).split("?");
   const [name, ...path] = route.split("/");
   const page = Object.hasOwn(PAGES, name) ? name : "fleet";
   for (const link of document.querySelectorAll("nav a")) {
@@ -52,9 +55,9 @@ async function draw() {
   }
   overdue ??= setTimeout(() => withdraw(silence()), PATIENCE_MS);
   try {
-    const [site, restores] = await Promise.all([api("status"), api("restores")]);
+    const [site, jobs] = await Promise.all([api("status"), api("jobs")]);
     answeredAt = Date.now();
-    const content = el("div", {}, restoring(restores), await PAGES[page]({ site, restores, path, from }));
+    const content = el("div", {}, running(jobs), await PAGES[page]({ site, jobs, path, query }));
     if (mine !== turn) return;
     document.title = `Hawser at ${site.site}`;
     document.getElementById("site").textContent = site.site;
@@ -62,11 +65,11 @@ async function draw() {
     if (wasFailing) notify("");
     wasFailing = false;
     // Redrawing for nothing would take a selection, or a half-typed name, from the user.
-    const isTyping = document.activeElement.matches("main input[type=search]") && document.activeElement.value;
+    const isTyping = document.activeElement.matches("main input:not([type=checkbox], :placeholder-shown)");
     if (!content.isEqualNode(drawn ?? null) && !isTyping) {
       drawn = content.cloneNode(true);
-      main.replaceChildren(content);
-      guardActions();
+      redraw(main, content, drawnFor === location.hash);
+      drawnFor = location.hash;
     }
   } catch (error) {
     if (mine !== turn) return;
@@ -80,7 +83,6 @@ async function draw() {
 
 addEventListener("hashchange", () => {
   notify("");
-  document.activeElement.blur();
   draw();
 });
 addEventListener("changed", () => {

@@ -1,9 +1,10 @@
-// This site, its links, and how its backlog has gone.
+// This site, and how its backlog has gone.
 
 import { api, badge, bytes, card, count, el, faint, span, table, when } from "./parts.js";
+import { sites } from "./sites.js";
 
 export async function fleet({ site }) {
-  const samples = await api("samples");
+  const [samples, summaries] = await Promise.all([api("samples"), api("sites")]);
   const figure = (title, value, note) => el("section", {}, faint(title), el("div", { class: "figure" }, value), faint(note));
   const isInTouch = site.peers.every((peer) => !peer.out_of_touch);
   const isLevel = !site.catch_up_seconds && !site.incoming_files && !site.outgoing_bytes && !site.tentative_entries;
@@ -25,39 +26,16 @@ export async function fleet({ site }) {
       figure("Outgoing", bytes(site.outgoing_bytes), "not yet at the primary"),
       figure("Tentative", count(site.tentative_entries), "entries"),
       figure("Conflicts", el("a", { href: "#conflicts" }, count(site.open_conflicts)), "open")),
+    sites(site, summaries),
     obstacles.length > 0 && el("section", { class: "warning" }, obstacles),
     el("div", { class: "row plots" },
       plot("Bytes to go", samples, bytes, [["in", "incoming", "remaining_bytes"], ["out", "outgoing", "outgoing_bytes"]]),
       plot("Entries to go", samples, count, [["in", "to receive", "entries_to_receive"], ["out", "tentative", "tentative_entries"]])),
-    card("Other sites", site.peers.length ? peers(site) : faint("None yet. Add one with hawser invite.")),
     card(`Nodes of ${site.site}`, table(["Address", "Role"], site.nodes.map((node) => [
       [node.address, node.this_node && faint(" (this one)")],
       badge({ down: "bad", "catching-up": "busy" }[node.role] ?? "good", node.role),
     ]))),
   ];
-}
-
-function peers(site) {
-  const link = (peer) =>
-    site.links_unknown ? badge("faint", "unknown")
-    : peer.forked ? badge("bad", "forked")
-    : peer.diverged ? badge("bad", "trees differ")
-    : peer.connected ? badge("good", "connected")
-    : peer.on_demand ? badge("faint", "on demand") : badge("bad", "cut off");
-  // Of a site that is out of touch, a figure is only a bound.
-  const backlog = (entries, size, bound) => {
-    const known = [size && bytes(size), entries && `${count(entries)} entries`].filter(Boolean).join(", ");
-    const isKnown = entries !== null && size !== null && bound !== "at least";
-    return known ? [bound && faint(`${bound} `), known] : faint(isKnown ? "nothing" : "unknown");
-  };
-  return table(["Site", "Link", "Last contact", ">To receive", ">To send", ">Time left"], site.peers.map((peer) => [
-    [peer.site, peer.site === site.primary && faint(" (primary)")],
-    [link(peer), peer.link_problem && el("div", {}, faint(peer.link_problem), " ", faint("Began:"), " ", when(peer.link_problem_since))],
-    peer.connected ? "now" : peer.last_contact ? when(peer.last_contact) : faint("not known"),
-    backlog(peer.entries_to_receive, peer.bytes_to_receive, peer.out_of_touch && "at least"),
-    backlog(peer.entries_to_send, peer.bytes_to_send, peer.out_of_touch && "up to"),
-    peer.catch_up_seconds ? span(peer.catch_up_seconds) : faint("\u2013"),
-  ]));
 }
 
 function plot(title, samples, spell, lines) {

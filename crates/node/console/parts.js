@@ -22,9 +22,21 @@ export const card = (title, ...body) => el("section", {}, title && el("h2", {}, 
 
 // A heading that begins with ">" is over numbers.
 export function table(headings, rows) {
-  const cell = (tag) => (content, at) => el(tag, { class: headings[at].startsWith(">") ? "number" : "" }, content);
-  const head = el("tr", {}, headings.map((heading) => heading.replace(">", "")).map(cell("th")));
+  const labels = headings.map((heading) => heading.replace(">", ""));
+  const cell = (tag) => (content, at) =>
+    el(tag, { class: headings[at].startsWith(">") ? "number" : "", "data-label": labels[at] }, content);
+  const head = el("tr", {}, labels.map(cell("th")));
   return el("table", {}, head, rows.map((row) => el("tr", {}, row.map(cell("td")))));
+}
+
+// Enter goes to the address that `addressFor` gives for what was typed.
+export function searchBox(label, value, addressFor) {
+  const field = el("input", { type: "search", value, placeholder: `${label}\u2026`, "aria-label": label });
+  const submit = (event) => {
+    event.preventDefault();
+    location.hash = addressFor(field.value);
+  };
+  return el("form", { submit }, field);
 }
 
 export function bytes(count) {
@@ -38,11 +50,14 @@ export function span(seconds) {
 }
 
 export const count = (number) => number.toLocaleString("en");
-export const when = (time) => new Date(time).toLocaleString("sv");
+export const when = (time) => new Date(time).toLocaleString("sv", { timeZoneName: "short" });
 export const who = ({ user, uid, site }) => `${user ?? `user ${uid}`} at ${site}`;
 
-export function notify(text, isBad) {
-  Object.assign(document.getElementById("notice"), { textContent: text, hidden: !text, className: isBad ? "bad" : "" });
+// It floats over the page, at the top or `below` what was clicked, and the next click dismisses it.
+export function notify(text, isBad, below = 60) {
+  const notice = document.getElementById("notice");
+  Object.assign(notice, { textContent: text, hidden: !text, className: isBad ? "bad" : "" });
+  notice.style.top = `${Math.max(0, Math.min(below + 8, innerHeight - notice.offsetHeight - 8))}px`;
 }
 
 export class SignedOut extends Error {}
@@ -50,11 +65,19 @@ export class SignedOut extends Error {}
 // A question on a connection that has silently died is given up after this long, and asked again.
 const QUESTION_LIMIT_MS = 60_000;
 
+export const api = async (path, body) => (await ask(path, body, body ? null : AbortSignal.timeout(QUESTION_LIMIT_MS))).json();
+
+export async function download(path, name) {
+  const href = URL.createObjectURL(await (await ask(path)).blob());
+  el("a", { href, download: name }).click();
+  URL.revokeObjectURL(href);
+}
+
 // The credential goes in a header and never in a cookie, so no other site can have the browser send it.
-export async function api(path, body) {
+async function ask(path, body, signal) {
   const headers = { Authorization: `Bearer ${sessionStorage.credential}`, "Content-Type": "application/json" };
-  const request = body ? { method: "POST", body: JSON.stringify(body) } : { signal: AbortSignal.timeout(QUESTION_LIMIT_MS) };
+  const request = body ? { method: "POST", body: JSON.stringify(body) } : { signal };
   const response = await fetch(`api/${path}`, { headers, ...request });
   if (!response.ok) throw new (response.status === 401 ? SignedOut : Error)(await response.text());
-  return response.json();
+  return response;
 }

@@ -104,32 +104,38 @@ impl Caller {
 
     /// Whether the kernel would let this caller make a call in a directory that it has reached.
     pub(crate) fn may_call(&self, view: &View, call: &Call) -> bool {
-        let may = |ino, rights| view.stat(ino).is_ok_and(|item| self.may(&item.attrs, rights));
+        self.may_call_with(view, call, &|attrs, rights| self.may(attrs, rights))
+    }
+
+    /// Likewise, if it first made writable what it owns.
+    pub(crate) fn may_call_as_owner(&self, view: &View, call: &Call) -> bool {
+        self.may_call_with(view, call, &|attrs, rights| self.uid == attrs.uid || self.may(attrs, rights))
+    }
+
+    fn may_call_with(&self, view: &View, call: &Call, grants: &dyn Fn(&Attrs, u16) -> bool) -> bool {
+        let may = |ino, rights| view.stat(ino).is_ok_and(|item| grants(&item.attrs, rights));
+        let may_take = |at: &At| may(at.dir, WRITE | SEARCH) && !self.is_kept_from(view, at);
         match call {
-            Call::Unlink(at, _) => self.may_take(view, at),
+            Call::Unlink(at, _) | Call::RemoveDir(at) => may_take(at),
             Call::Rename { from, to, .. } => {
                 let Ok(moved) = view.lookup(from.dir, &from.name) else { return false };
                 let changes_parent = moved.body.is_directory() && from.dir != to.dir;
-                self.may_take(view, from)
-                    && self.may_take(view, to)
-                    && (!changes_parent || may(moved.ino, WRITE))
+                may_take(from) && may_take(to) && (!changes_parent || may(moved.ino, WRITE))
             }
             Call::Save(save) => may(save.ino, WRITE),
             // Whoever could remove the thing could make its record go too.
-            Call::Dismiss { ino, lost: Some(name), .. } => {
-                self.may_take(view, &At { dir: *ino, name: name.clone() })
-            }
-            Call::Dismiss { ino, .. } => view.locate(*ino).is_some_and(|at| self.may_take(view, &at)),
+            Call::Dismiss { ino, lost: Some(name), .. } => may_take(&At { dir: *ino, name: name.clone() }),
+            Call::Dismiss { ino, .. } => view.locate(*ino).is_some_and(|at| may_take(&at)),
             _ => self.is_administrator(),
         }
     }
 
-    /// Whether this caller could empty or refill a name.
-    fn may_take(&self, view: &View, at: &At) -> bool {
-        let Ok(dir) = view.stat(at.dir).map(|dir| dir.attrs) else { return false };
+    /// Whether a sticky directory keeps this caller from emptying or refilling a name.
+    fn is_kept_from(&self, view: &View, at: &At) -> bool {
+        let Ok(dir) = view.stat(at.dir).map(|dir| dir.attrs) else { return true };
         let is_theirs = || view.lookup(at.dir, &at.name).is_ok_and(|item| item.attrs.uid != self.uid);
         let is_guarded = dir.mode & STICKY != 0 && dir.uid != self.uid && !self.is_administrator();
-        self.may(&dir, WRITE | SEARCH) && !(is_guarded && is_theirs())
+        is_guarded && is_theirs()
     }
 
     /// What the kernel takes from a file when this caller writes to it.
@@ -160,14 +166,25 @@ impl Caller {
         if !is_directory {
             new.mode &= !(SET_USER | SET_GROUP);
         }
-        let is_settable = |name: &[u8]| name.starts_with(b"user.") || name.starts_with(b"system.posix_acl_");
         new.xattrs.retain(|name, _| is_settable(name) || name == b"security.NTACL");
         new
+    }
+
+    /// Those of `changes` that are not to extended attributes which only root may set.
+    pub(crate) fn settable(&self, mut changes: Vec<AttrChange>) -> Vec<AttrChange> {
+        let is_roots = |it: &AttrChange| matches!(it, AttrChange::Xattr { name, .. } if !is_settable(name));
+        changes.retain(|change| self.is_administrator() || !is_roots(change));
+        changes
     }
 
     fn may(&self, attrs: &Attrs, rights: u16) -> bool {
         self.is_administrator() || attrs.grants(self.uid, &self.groups, rights)
     }
+}
+
+/// Whether a file's owner may set this extended attribute.
+fn is_settable(name: &[u8]) -> bool {
+    name.starts_with(b"user.") || name.starts_with(b"system.posix_acl_")
 }
 
 #[cfg(test)]

@@ -64,6 +64,9 @@ impl Node {
         );
         let expires = Time(Time::from(SystemTime::now()).0 + lifetime.as_nanos() as i128);
         let ours = self.credentials_to_invite(&site)?;
+        if !is_confined {
+            self.publish_endorsing_keys().await?;
+        }
         let (rows, theirs) = (self.site.view(), ours.for_site(&site).map_err(|error| error.to_string())?);
         // A node that has just been given new keys may not have heard of the revocation yet.
         let generation = key_generation(&rows, &theirs).max(theirs.generation());

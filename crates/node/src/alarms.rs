@@ -77,12 +77,18 @@ pub enum AlarmKind {
     Behind,
     /// This node's disk is nearly full, and has no history left that it may give up.
     DiskFull,
+    /// One user has overwritten or deleted far more than usual.
+    Destruction,
+    /// The fleet has gone on to a level that not every node of this site knows.
+    UnknownLevel,
+    /// Another node of this site has not answered for some time.
+    NodeDown,
 }
 
 impl AlarmKind {
     /// Whether `/health` fails for it.
     pub(crate) fn is_unhealthy(self) -> bool {
-        !matches!(self, Self::DamagedHistory | Self::OlderThanLog)
+        !matches!(self, Self::DamagedHistory | Self::OlderThanLog | Self::Destruction)
     }
 
     pub(crate) fn because(self, message: impl Into<String>) -> Alarm {
@@ -91,6 +97,15 @@ impl AlarmKind {
 }
 
 impl Node {
+    pub(crate) fn files_under_mount(&self) -> Option<Alarm> {
+        let covered = self.covered.get().filter(|covered| covered.has_files())?;
+        Some(AlarmKind::FilesUnderMount.because(format!(
+            "the mount point {} hides files that were saved while this node was not running, and no site has them. \
+             Stop the node, move them elsewhere, start it, and bring them in with `hawser import`",
+            covered.path.display()
+        )))
+    }
+
     /// The alarms that go with the rest of `report`.
     pub(crate) fn alarms(&self, caller: &Caller, view: &View, report: &SiteReport) -> Vec<Alarm> {
         let mut alarms = Vec::new();
@@ -124,13 +139,8 @@ impl Node {
         if let Some(Err(why)) = self.console.as_ref().map(|console| console.address()) {
             alarms.push(AlarmKind::ConsolePortTaken.because(why));
         }
-        if let Some(covered) = self.covered.get().filter(|covered| covered.has_files()) {
-            alarms.push(AlarmKind::FilesUnderMount.because(format!(
-                "the mount point {} hides files that were saved while this node was not running, and no site has them. \
-                 Stop the node, move them elsewhere, start it, and bring them in with `hawser import`",
-                covered.path.display()
-            )));
-        }
+        alarms.extend(self.files_under_mount());
+        alarms.extend(self.burst_alarms(caller, view));
         if let differing @ [_, ..] = &self.site.differing_nodes()[..] {
             let nodes = Vec::from_iter(differing.iter().map(|node| node.address.as_str())).join(", ");
             alarms.push(AlarmKind::NodesDiffer.because(format!(
@@ -145,6 +155,7 @@ impl Node {
                 alarms.push(Alarm { paths, ..AlarmKind::TreesDiffer.because(message) });
             }
         }
+        alarms.extend(self.down_alarms().into_iter().filter(|_| report.usable));
         alarms
     }
 
@@ -249,7 +260,7 @@ fn damage_alarms(caller: &Caller, view: &View, damage: Damage) -> Vec<Alarm> {
     alarms
 }
 
-fn may_see(caller: &Caller, view: &View, path: &[Name]) -> bool {
+pub(crate) fn may_see(caller: &Caller, view: &View, path: &[Name]) -> bool {
     let dir = path.split_last().and_then(|(_, parents)| caller.resolve(view, parents).ok());
     dir.is_some_and(|dir| caller.may_list(view, dir))
 }

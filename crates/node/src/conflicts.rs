@@ -91,7 +91,12 @@ fn visible(caller: &Caller, view: &View, is_wanted: impl Fn(&Conflict) -> bool) 
         .collect()
 }
 
-fn plan(caller: &Caller, view: &View, conflict: &Conflict, how: &Resolution) -> Result<Plan, String> {
+pub(crate) fn plan(
+    caller: &Caller,
+    view: &View,
+    conflict: &Conflict,
+    how: &Resolution,
+) -> Result<Plan, String> {
     let plan = view.plan(conflict, how).map_err(|unfit| unfit.to_string())?;
     if caller.may_call(view, &plan.calls[0]) { Ok(plan) } else { Err("permission denied".to_owned()) }
 }
@@ -147,14 +152,14 @@ fn decide(
 const SEE_LIST: &str = "hint: `hawser conflicts` shows what can be done";
 
 /// The same at every site that shows the same versions at the same paths.
-fn id(view: &View, conflict: &Conflict) -> String {
+pub(crate) fn id(view: &View, conflict: &Conflict) -> String {
     let holder = conflict.path.last().and_then(|name| view.lookup(conflict.dir, name).ok());
     let versions = [view.stat(conflict.ino).ok(), holder].map(|item| item.map(|item| (item.seen, item.body)));
     // Another version can come to either path, and is then what the user has looked at.
     short_id(&(conflict.kind, conflict.site, versions, &conflict.path, &conflict.copy_path))
 }
 
-fn report(caller: &Caller, view: &View, conflict: &Conflict, who: &mut Who) -> ConflictReport {
+pub(crate) fn report(caller: &Caller, view: &View, conflict: &Conflict, who: &mut Who) -> ConflictReport {
     let choices = Resolution::ALL.into_iter().filter(|how| plan(caller, view, conflict, how).is_ok());
     let (site, user) = (site_name(view, conflict.site), who.user(conflict.uid));
     let person = format!("{} at {site}", user.clone().unwrap_or(format!("user {}", conflict.uid)));
@@ -196,7 +201,7 @@ fn explain(view: &View, conflict: &Conflict, person: &str) -> String {
             )
         }
         ConflictKind::KeepDelete => format!(
-            "{person} deleted it, unaware that another site had settled a conflict by keeping it. The delete was undone."
+            "{person} deleted it, unaware that another site had settled a conflict by keeping it, or with keys that were revoked. The delete was undone."
         ),
         ConflictKind::DirectoryKept => format!(
             "{person} removed this directory while another site was working in it. It stays, with just that work."

@@ -28,10 +28,11 @@ pub enum Error {
          if the site has no other node"
     )]
     NotPrepared(PathBuf),
-    /// There is no conversion from earlier formats.
+    /// Only `hawser upgrade` converts.
     #[error(
         "{dir} was written by an older Hawser, in format {found}, and this one reads only format {CURRENT}\nhint: \
-         nothing in it was changed. Use the version that wrote it; docs/operations.md says how to move to this one"
+         nothing in it was changed. `hawser upgrade --data {dir}` converts format 2, and finishes a conversion that \
+         was interrupted"
     )]
     OlderFormat {
         /// The data directory or seed.
@@ -107,6 +108,9 @@ pub enum Error {
     /// A seed cannot be made or used.
     #[error(transparent)]
     Seed(#[from] hawser_seed::Error),
+    /// A backup cannot be used.
+    #[error(transparent)]
+    Backup(#[from] hawser_backup::Error),
     /// The port is taken, or the address is not this machine's.
     #[error(
         "cannot listen on {0}: {1}\nhint: check that the address is this machine's, and that nothing else uses the port. \
@@ -127,6 +131,11 @@ pub enum Error {
     /// Nothing answers on the control socket.
     #[error("no node is running in {0}\nhint: start it with `hawser serve --data {0} --mount DIR`")]
     NotRunning(PathBuf),
+    /// The program has been upgraded, and the node not yet restarted.
+    #[error(
+        "the running node is of an earlier release, which cannot do that\nhint: restart it with this program"
+    )]
+    OlderNode,
     /// The node went away in mid-answer.
     #[error("the node did not answer: {0}\nhint: see whether it is still running, and look at its log")]
     NoAnswer(io::Error),

@@ -29,6 +29,8 @@ pub enum FleetOrder {
     Revoke(SiteName),
     /// Like [`Self::Retire`], even if the old versions and deleted files that it has cannot be fetched.
     RetireLosingHistory(SiteName),
+    /// At the primary: commits the highest level that every site knows.
+    RaiseLevel,
 }
 
 /// A change, and what it would do in words.
@@ -102,6 +104,28 @@ impl Node {
         self.identity.credentials.with_authority(sealed.unwrap_or_default())
     }
 
+    /// For a primary that hands out keys. After its authority has been replaced, those of each site that was
+    /// ever revoked differ from the ones in the log, and the site's work would pass for a thief's.
+    pub(crate) async fn publish_endorsing_keys(&self) -> Result<(), String> {
+        let (rows, ours) = (self.site.view(), self.credentials());
+        let mut changes = Vec::new();
+        if hawser_replica::is_started(&rows) && rows.tree().is_primary() {
+            let view = rows.tree();
+            for Member { id, name, .. } in view.members() {
+                let known = view.endorsing_keys(id);
+                let change = known.first().and_then(|_| revocation(&ours, &name, view.key_generation(id)));
+                changes.extend(
+                    change.filter(|it| !matches!(it, FleetChange::Revoke(.., key) if known.contains(key))),
+                );
+            }
+        }
+        drop(rows);
+        for change in changes {
+            self.site.execute(Command::Fleet(change)).await.map_err(|refusal| refusal.to_string())?;
+        }
+        Ok(())
+    }
+
     /// Adds the authority to the identity file once it has come, so that a backup of that file has it.
     pub(crate) async fn keep_authority(&self, home: &Home) {
         while !self.identity.credentials.has_authority() {
@@ -164,6 +188,7 @@ impl Planner<'_> {
             FleetOrder::Retire(name) | FleetOrder::RetireLosingHistory(name) => {
                 Ok(self.retire(&self.other(&name)?))
             }
+            FleetOrder::RaiseLevel => crate::levels::plan_raise(&self.view, &self.log),
             FleetOrder::Revoke(name) => self.revoke(&self.other(&name)?),
         }
     }
@@ -274,6 +299,20 @@ impl Planner<'_> {
              {name} goes on working, but is cut off until its remaining nodes have new keys. For each of them, run \
              `hawser invite --site {name}` here, and give the token to `hawser rekey` there."
         );
-        Ok((FleetChange::Rekey(*id, self.view.key_generation(*id) + 1), plan))
+        let generation = self.view.key_generation(*id) + 1;
+        if self.view.level() < hawser_model::Level::ENDORSEMENTS {
+            let caveat = "\nWhat a thief passes to a site that has not heard will take full effect. \
+                          To prevent that, run `hawser raise-level` first, or revoke again afterwards.";
+            return Ok((FleetChange::Rekey(*id, generation), plan + caveat));
+        }
+        let change = revocation(&self.ours, name, generation);
+        Ok((change.ok_or_else(|| hawser_replica::FleetError::NotPrimary.to_string())?, plan))
     }
+}
+
+/// What voids the keys of `site` before `generation`, if `ours` can make its keys.
+fn revocation(ours: &Credentials, site: &SiteName, generation: u32) -> Option<FleetChange> {
+    let theirs = ours.for_generation(site, generation).ok()?;
+    let key = hawser_model::SiteKey(theirs.endorsing_key()?.verifying_key().to_bytes());
+    Some(FleetChange::Revoke(theirs.site(), generation, key))
 }

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 
 use hawser_content::Pin;
-use hawser_model::{Body, Content, Name, ObjectId, Seen, codec};
+use hawser_model::{Body, Content, Kind, Name, ObjectId, Seen, codec};
 use hawser_tree::{CallError, Ino, Item, MAX_VERSIONS, PastVersion, Remains, Standing, View};
 use hawser_wan::Waiting;
 use tokio::sync::watch;
@@ -136,6 +136,11 @@ impl Node {
         let rows = self.with_recent_changes(caller, path).await?;
         let report = || {
             let (view, mut who) = (rows.tree(), Who::default());
+            let is_unknown =
+                matches!(Spot::trail(caller, &view, path), Err(PathError::Tree(CallError::NotFound)));
+            let moved_to = is_unknown.then(|| crate::changes::moved_to(caller, &rows, path)).flatten();
+            let moved_from = moved_to.as_ref().map(|_| spell(path));
+            let path = moved_to.as_deref().unwrap_or(path);
             let spot = Spot::trail(caller, &view, path)?.pop().expect("a trail has the root");
             let versions = spot.versions(caller, &view);
             let is_closed = |item: &Item| match item.body {
@@ -151,7 +156,7 @@ impl Node {
             let saves = versions.iter().zip(first_saves(&versions));
             let versions =
                 saves.map(|(past, first)| self.version_report(&view, past, first, &mut who)).collect();
-            Ok(HistoryReport { path: spell(path), versions, deleted, complete })
+            Ok(HistoryReport { path: spell(path), versions, deleted, complete, moved_from })
         };
         block_in_place(report).map_err(|error| format!("{}: {error}", spell(path)))
     }
@@ -255,7 +260,20 @@ fn unlogged_at(caller: &Caller, view: &View, path: &[Name]) -> Option<HashSet<Ob
         |item: &&Item| view.object(item.seen.object).is_none_or(|it| view.find(&it, item.seen).is_none());
     let shown = trail.get(path.len()).into_iter().flat_map(|spot| &spot.shown).filter(is_unlogged);
     let dirs = trail.iter().skip(way.len()).flat_map(|spot| &spot.dirs);
-    Some(dirs.flat_map(|dir| view.left_dir(*dir)).chain(shown.map(|item| item.seen.object)).collect())
+    // What has only been renamed to and from other names has no bearing.
+    let bears = |dir: ObjectId, id: &ObjectId| {
+        view.inodes_of(*id).is_empty()
+            || view.object(*id).is_some_and(|it| it.has_forked())
+            || path.last().is_some_and(|name| {
+                view.vacated_by(dir, name).contains(id)
+                    || view.places_of(*id).iter().any(|it| it.name == *name)
+            })
+    };
+    Some(
+        dirs.flat_map(|dir| view.left_dir(*dir).filter(|id| bears(*dir, id)))
+            .chain(shown.map(|item| item.seen.object))
+            .collect(),
+    )
 }
 
 /// The names in a directory that stand for nothing now, with their last holders, and whether that is all of them.
@@ -284,10 +302,14 @@ fn deleted_names(caller: &Caller, view: &View, spot: &Spot, who: &mut Who) -> (V
 }
 
 pub(crate) fn kind_of(body: &Body) -> &'static str {
-    match body {
-        Body::Directory => "directory",
-        Body::File(_) => "file",
-        Body::Symlink(_) => "symlink",
-        Body::Special(_) => "special",
+    kind_name(body.kind())
+}
+
+pub(crate) fn kind_name(kind: Kind) -> &'static str {
+    match kind {
+        Kind::Directory => "directory",
+        Kind::File => "file",
+        Kind::Symlink => "symlink",
+        _ => "special",
     }
 }

@@ -71,10 +71,7 @@ impl Home {
     /// Takes a directory that was prepared, in the format that this program reads.
     pub(crate) fn open(dir: &Path) -> Result<Self, Error> {
         let home = Self::lock(dir)?;
-        if !is_prepared(dir) && !dir.join(format::FILE).exists() {
-            return Err(Error::NotPrepared(home.dir));
-        }
-        format::check(&home.dir).map(|()| home)
+        require_servable(&home.dir).map(|()| home)
     }
 
     fn lock(dir: &Path) -> Result<Self, Error> {
@@ -168,6 +165,10 @@ impl Home {
         self.place().filter(is_news).map_or(Ok(()), |place| self.write(PLACE, &place))
     }
 
+    pub(crate) fn mark_as_copy(&self) -> Result<(), Error> {
+        self.write(PLACE, &(0_u64, None::<SystemTime>))
+    }
+
     /// What no copy keeps: the inode number and the time of birth of the directory with the packs.
     fn place(&self) -> Option<(u64, Option<SystemTime>)> {
         let content = fs::metadata(self.dir.join(hawser_site::CONTENT_DIR)).ok()?;
@@ -217,6 +218,15 @@ impl Home {
         };
         replace().map_err(at(&path))
     }
+}
+
+/// Refuses all but a data directory in a format that this program reads.
+pub fn require_servable(dir: &Path) -> Result<(), Error> {
+    let is_being_converted = dir.join("upgrade").join(format::FILE).exists();
+    if !is_prepared(dir) && !dir.join(format::FILE).exists() && !is_being_converted {
+        return Err(Error::NotPrepared(dir.to_owned()));
+    }
+    format::check(dir)
 }
 
 /// The keys in a copy of a node's identity file.

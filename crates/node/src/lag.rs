@@ -18,6 +18,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Less than a report waits for a majority, so that a node which is too far behind for that is known to be.
 const BEHIND_AFTER: Duration = Duration::from_secs(3);
 
+/// Longer than a restart takes.
+const DOWN_AFTER: Duration = Duration::from_secs(30);
+
 /// The index that the site's foremost node had applied at some moment.
 #[derive(Clone, Copy)]
 struct Front {
@@ -34,6 +37,8 @@ pub(crate) struct Lag {
     goal: Option<Front>,
     /// The moment of the last that it did.
     reached: Option<SystemTime>,
+    /// The addresses of the nodes that do not answer, and since when.
+    down: BTreeMap<String, Instant>,
 }
 
 impl Lag {
@@ -47,6 +52,11 @@ impl Lag {
             self.reached = Some(SystemTime::now() - reached.at.elapsed());
         }
         self.goal.get_or_insert(front);
+    }
+
+    fn note_down(&mut self, nodes: impl Iterator<Item = String>) {
+        let since = |node: &String| self.down.get(node).copied().unwrap_or_else(Instant::now);
+        self.down = nodes.map(|node| (node.clone(), since(&node))).collect();
     }
 
     fn is_behind(&self, applied: u64, now: Instant) -> bool {
@@ -69,8 +79,18 @@ impl Node {
             {
                 self.lag.lock().note(Front { index, at: Instant::now() }, here);
             }
+            let down = self.site.nodes().into_iter().filter(|node| node.role == hawser_site::Role::Down);
+            self.lag.lock().note_down(down.map(|node| node.member.address));
             tokio::time::sleep(LOOK_EVERY).await;
         }
+    }
+
+    pub(crate) fn down_alarms(&self) -> Vec<Alarm> {
+        let lag = self.lag.lock();
+        let down = lag.down.iter().filter(|(_, since)| since.elapsed() >= DOWN_AFTER);
+        let message =
+            |node| format!("the node {node} is down. Start it, or replace it and run `hawser node remove`");
+        down.map(|(node, _)| AlarmKind::NodeDown.because(message(node))).collect()
     }
 
     /// The nodes that are behind, each with the number of entries.

@@ -146,7 +146,7 @@ impl Node {
         })
     }
 
-    fn look_around(&self, view: &hawser_tree::View) -> Surroundings {
+    pub(crate) fn look_around(&self, view: &hawser_tree::View) -> Surroundings {
         let mut others = self.site.nodes();
         others.retain(|node| node.member.id != self.identity.node);
         let (regime, me) = (view.regime(), view.site());

@@ -67,6 +67,8 @@ enum Question {
     Readers(WhoHasRead),
     /// What have your programs claimed this file for? The answer is a list of uses.
     Uses(Ino),
+    /// Which files are open for writing?
+    Writing,
 }
 
 /// What a neighbour has yet to be told of Samba's users.
@@ -145,6 +147,7 @@ impl Node {
                         let readers = hawser_site::blocking(move || fs.who_has_read(question)).await;
                         return Bytes::from(codec::encode(&readers));
                     }
+                    (Ok(Question::Writing), _) => fs.open_for_writing(),
                     _ => fs.unsaved().await,
                 };
                 Bytes::from(codec::encode(&unsaved))
@@ -238,6 +241,14 @@ impl Node {
             unsaved.extend(fs.unsaved().await);
         }
         unsaved
+    }
+
+    /// The [unsaved](Self::unsaved) files, and those that are open for writing on any node though all their writes are saved.
+    pub(crate) async fn being_written(&self) -> HashSet<Ino> {
+        let (unsaved, answers) =
+            tokio::join!(self.unsaved(), self.ask_neighbours(Question::Writing, ANSWER_LIMIT));
+        let open = answers.into_values().chain(self.fs.get().map(FileSystem::open_for_writing));
+        open.flatten().chain(unsaved).collect()
     }
 
     async fn ask_neighbours<T: DeserializeOwned>(

@@ -61,7 +61,9 @@ impl Node {
         }
         let contact = contact.unwrap_or_default();
         self.note_contacts(&contact);
+        report.alarms.extend(crate::levels::alarm(view, contact.unknown_level));
         report.transferring = contact.transferring;
+        crate::link::report(view, &contact, report);
         let incoming = contact.progress.incoming;
         if incoming.is_full {
             report.obstacles.push("this site's disk is too full to take other sites' work".to_owned());
@@ -112,6 +114,7 @@ impl Node {
                 catch_up_seconds: Drain::seconds_for_all(peer.drains())
                     .filter(|_| obstacle.is_none() && peer.is_in_touch),
                 obstacle,
+                release: view.release_of(member.id).map(|release| release.to_string()),
                 out_of_touch: !peer.is_in_touch,
             });
         }

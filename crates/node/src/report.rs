@@ -67,6 +67,55 @@ pub struct SiteReport {
     /// No gateway has answered, so it is not known whether there is a link to any of the `peers`.
     #[serde(with = "Added::<3902>")]
     pub links_unknown: bool,
+    /// What this site's oldest node runs.
+    #[serde(default, with = "Added::<5107>")]
+    pub release: Option<String>,
+    /// The fleet's level, as far as this site has heard.
+    #[serde(default, with = "Added::<5108>")]
+    pub level: Option<u32>,
+    /// A higher one that every site knows, which `hawser raise-level` would commit.
+    #[serde(default, with = "Added::<5109>")]
+    pub next_level: Option<u32>,
+    /// When the oldest change that was made here, and is not safe at the primary, was made. Of a long backlog of
+    /// bytes only a part is looked at, so there may be an older one.
+    #[serde(with = "Added::<4901>")]
+    pub oldest_unsent: Option<String>,
+    /// The size of this node's disk, less its reserve.
+    #[serde(with = "Added::<4902>")]
+    pub disk_bytes: Option<u64>,
+    /// What saves may still use of that.
+    #[serde(with = "Added::<4903>")]
+    pub disk_free_bytes: Option<u64>,
+    /// When this node last finished reading all that it stores, if it ever has.
+    #[serde(default, with = "Added::<4911>")]
+    pub last_scrub: Option<String>,
+    /// How much that was.
+    #[serde(default, with = "Added::<4912>")]
+    pub last_scrub_bytes: Option<u64>,
+    /// How many blobs it found damaged or lost.
+    #[serde(default, with = "Added::<4913>")]
+    pub last_scrub_damaged: Option<u64>,
+    /// The blobs on this node that are known to be damaged, and have yet to be repaired.
+    #[serde(default, with = "Added::<4914>")]
+    pub damaged_blobs: u64,
+    /// The quotas of which nine tenths are used, as far as the caller may know.
+    #[serde(default, with = "Added::<4915>")]
+    pub quotas_nearly_full: Vec<crate::QuotaReport>,
+    /// What the site has sent to all others in this calendar month.
+    #[serde(default, with = "Added::<4921>")]
+    pub link_sent_bytes: Option<u64>,
+    /// What it has received.
+    #[serde(default, with = "Added::<4922>")]
+    pub link_received_bytes: Option<u64>,
+    /// Its link's budget for the month.
+    #[serde(default, with = "Added::<4923>")]
+    pub link_budget_bytes: Option<u64>,
+    /// What counts toward that so far.
+    #[serde(default, with = "Added::<4924>")]
+    pub link_budget_used_bytes: Option<u64>,
+    /// Other sites' changes that it shows ahead of its log.
+    #[serde(default, with = "Added::<5391>")]
+    pub previewed_changes: u64,
 }
 
 /// One node of the site.
@@ -83,6 +132,9 @@ pub struct NodeReport {
     /// If it is seconds behind the others, by how many entries of the site log.
     #[serde(with = "Added::<3903>")]
     pub entries_behind: Option<u64>,
+    /// What it ran when this node last heard from it.
+    #[serde(default, with = "Added::<5110>")]
+    pub release: Option<String>,
 }
 
 /// Another site.
@@ -125,6 +177,9 @@ pub struct PeerReport {
     /// Since when the site's present gateway has seen that, by this node's clock.
     #[serde(with = "Added::<7433>")]
     pub link_problem_since: Option<String>,
+    /// What its oldest node runs, as far as this site has heard. Releases before 0.2.0 do not say.
+    #[serde(default, with = "Added::<5111>")]
+    pub release: Option<String>,
 }
 
 /// How safe a file is.
@@ -163,6 +218,10 @@ pub struct PathReport {
     /// Whether it is committed, with all that the caller could list beneath it, if that can be told.
     #[serde(with = "Added::<3905>")]
     pub all_committed: Option<bool>,
+    /// Who has it open for editing at the other sites within reach. JSON has it only while somebody does.
+    // Skipping it would miscount the added fields of a record with several of these reports, and there is none.
+    #[serde(with = "Added::<4802>", skip_serializing_if = "Vec::is_empty")]
+    pub open_elsewhere: Vec<crate::NoticeReport>,
 }
 
 /// A program that holds a lock, or a mapping that is shared and writable.
@@ -282,6 +341,9 @@ pub struct HistoryReport {
     pub deleted: Vec<DeletedReport>,
     /// False if there were too many of either to list.
     pub complete: bool,
+    /// The path that was asked about, if what was there has been moved to this one.
+    #[serde(default, with = "hawser_model::Added::<4801>")]
+    pub moved_from: Option<String>,
 }
 
 /// One version of a file.

@@ -60,8 +60,10 @@ pub(crate) struct Node {
     pub(crate) data: PathBuf,
     pub(crate) console: Option<Arc<Console>>,
     pub(crate) conflicts: ConflictCount,
+    pub(crate) summaries: crate::summaries::Summaries,
     /// What is on the disk of them.
     pub(crate) surroundings: parking_lot::Mutex<Option<neighbours::Surroundings>>,
+    pub(crate) bursts: parking_lot::Mutex<Vec<hawser_past::Burst>>,
     pub(crate) lag: parking_lot::Mutex<crate::lag::Lag>,
     pub(crate) last_contacts: parking_lot::Mutex<crate::peers::LastContacts>,
     /// The [confined](hawser_trust::Credentials::confine) tokens that it has issued and that are still unused.
@@ -79,6 +81,7 @@ pub(crate) type Starting = Arc<OnceLock<Arc<Node>>>;
 pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let home = Arc::new(Home::open(&options.data)?);
     let mut identity = home.identity()?;
+    crate::format::claim(home.dir())?;
     if home.is_copy() {
         home.distrust_disk()?;
     }
@@ -124,6 +127,7 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
             Err(hawser_site::StartError::Content(error @ hawser_content::Error::NeedsBucket)) => {
                 return Err(Error::Refused(format!("{error}\nhint: give --bucket, as before")));
             }
+            Err(hawser_site::StartError::Level(error)) => return Err(Error::Refused(error.to_string())),
             Err(error) => return Err(Error::Unusable { dir: home.dir().into(), reason: error.to_string() }),
         }
     };
@@ -139,6 +143,7 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
     let outcome = tokio::select! {
         error = node.run(&home, options.mount, options.early_mount, options.gate, &mut mount, &mut tasks) => Err(error),
         stopped = node.site.log().stopped() => Err(Error::Stopped(stopped)),
+        unknown = node.site.follow_level() => Err(Error::Refused(unknown.to_string())),
         () = stop => Ok(()),
     };
     tracing::info!("stopping");
@@ -164,6 +169,7 @@ impl Node {
     ) -> Result<Self, hawser_site::StartError> {
         let Identity { credentials, addresses, genesis, tenure, primary_addresses, other_sites, .. } =
             identity.clone();
+        let (summaries, inquiries) = crate::summaries::Summaries::new();
         let (max_rate, prefix) = (options.max_rate, format!("{}/{}", credentials.site_name(), identity.node));
         // A bucket that an earlier release has filled names no owner yet.
         if options.bucket.is_some() && home.is_copy() {
@@ -190,6 +196,7 @@ impl Node {
             primary_addresses,
             other_sites,
             max_rate,
+            inquiries,
         };
         Ok(Self {
             identity,
@@ -204,6 +211,8 @@ impl Node {
             console: options.console.clone(),
             conflicts: ConflictCount::default(),
             surroundings: home.surroundings().into(),
+            bursts: Default::default(),
+            summaries,
             lag: Default::default(),
             last_contacts: Default::default(),
             serving: false.into(),
@@ -254,6 +263,7 @@ impl Node {
         let serve = async {
             self.site.ready().await;
             self.answer_neighbours(mounted.file_system());
+            mounted.file_system().set_steward(Box::new(crate::annex::AnnexSteward(Arc::downgrade(self))));
             self.check_if_copied(home).await;
             self.start_work(home, tasks);
             tracing::info!(mount = %mountpoint.display(), "serving");
@@ -294,13 +304,17 @@ impl Node {
                 node.remember_surroundings(&home),
                 node.remember_contacts(&home),
                 node.watch_lag(),
+                node.answer_inquiries(),
+                node.trade_notices(),
                 node.remember_damage(&home),
                 node.keep_authority(&home),
                 node.pass_on_sightings()
             );
         });
+        let node = self.clone();
+        tasks.spawn(async move { node.watch_for_bursts().await });
         let wan = self.wan.clone();
-        tasks.spawn(async move { wan.run().await });
+        tasks.spawn_on(async move { wan.run().await }, &hawser_net::bulk::runtime());
         self.serving.store(true, Ordering::Release);
     }
 

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::admission::{Application, Grant};
 use crate::home::{Home, Identity};
+use crate::neighbours::Surroundings;
 use crate::{Error, format};
 
 /// Long enough for a second name server to answer, when the first is silent.
@@ -65,6 +66,8 @@ pub fn init(dir: &Path, site: SiteName, addresses: Addresses, names: NameRules) 
         fleet: credentials.fleet(),
         names,
         primary: credentials.member(vec![addresses.advertise.clone()]),
+        tag_format: None,
+        level: hawser_model::Release::THIS.highest,
         root_owner: (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()),
     };
     let tenure = Tenure::first(credentials.site());
@@ -139,22 +142,28 @@ pub fn reset(dir: &Path) -> Result<(Prepared, PathBuf), Error> {
         return Err(Error::OnlyPrimaryNode);
     }
     let aside = home.set_state_aside(&Time::from(SystemTime::now()).to_string().replace(':', ""))?;
+    let prepared = Prepared { site: old.credentials.site_name().clone(), neighbours: known.voters.clone() };
+    let to_found = is_alone.then(|| known.founding.after_reset());
+    home.set_identity(&Identity { to_found, ..successor(old, known) })?;
+    Ok((prepared, aside))
+}
+
+/// A new node of the same site, which knows what the old one last did.
+pub(crate) fn successor(old: Identity, known: Surroundings) -> Identity {
     let mut primary_addresses = known.sites.get(&known.tenure.site).cloned().unwrap_or_default();
     primary_addresses
         .extend(old.primary_addresses.iter().filter(|_| old.tenure.site == known.tenure.site).cloned());
     primary_addresses.sort();
     primary_addresses.dedup();
-    let prepared = Prepared { site: old.credentials.site_name().clone(), neighbours: known.voters.clone() };
-    home.set_identity(&Identity {
+    Identity {
         node: NodeId(rand::random()),
         tenure: known.tenure,
         primary_addresses,
         neighbour_addresses: known.voters,
         other_sites: known.sites.into_iter().collect(),
-        to_found: is_alone.then(|| known.founding.after_reset()),
+        to_found: None,
         ..old
-    })?;
-    Ok((prepared, aside))
+    }
 }
 
 /// Has the node in `dir`, if it is its site's only one, start from what comes before the damage in its site log.

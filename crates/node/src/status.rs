@@ -27,6 +27,8 @@ impl Node {
         let (view, log) = (rows.tree(), rows.log());
         let (totals, frozen) = (view.totals(), block_in_place(|| view.frozen()));
         let current_at = self.lag.lock().current_at();
+        let space = self.site.content().space().ok();
+        let scrub = block_in_place(|| self.site.last_scrub());
         let mut report = SiteReport {
             site: self.identity.credentials.site_name().to_string(),
             primary: fleet::name_of(&view, view.primary()),
@@ -41,9 +43,10 @@ impl Node {
                 log.acknowledged_by(view.site())
             }
             .0,
-            tentative_entries: log.tentative_entries() + view.drafts().len() as u64,
+            tentative_entries: log.tentative_entries() + view.drafts().len() as u64 + view.lead().steps,
             incoming_bytes: frozen.iter().fold(totals.incoming_bytes, |sum, it| sum.saturating_add(it.bytes)),
             incoming_files: totals.incoming_files + frozen.len() as u64,
+            previewed_changes: view.lead().grafts,
             outgoing_bytes: totals.outgoing_bytes,
             open_conflicts: block_in_place(|| self.conflicts.by_directory(caller, &view).values().sum()),
             tree_digest: totals.digest.to_string(),
@@ -51,9 +54,22 @@ impl Node {
             reclaiming_waits_for: block_in_place(|| crate::retention::holding_back(&rows)),
             nodes: self.node_reports(),
             usable,
+            release: view.release_of(view.site()).map(|release| release.to_string()),
+            level: Some(view.level().0),
+            next_level: Some(view.common_level().0).filter(|next| *next > view.level().0),
             as_of: current_at.filter(|_| !usable).map(|time| Time::from(time).to_string()),
             unsaved_files: unsaved.iter().filter(|ino| view.stat(**ino).is_ok()).count() as u64,
             locks: block_in_place(|| self.locks_in_the_way(caller, &rows)),
+            oldest_unsent: block_in_place(|| log.oldest_unsent()).map(|time| time.to_string()),
+            disk_bytes: space.map(|it| it.total_bytes),
+            disk_free_bytes: space.map(|it| it.free_bytes),
+            last_scrub: scrub.map(|it| it.at.to_string()),
+            last_scrub_bytes: scrub.map(|it| it.bytes),
+            last_scrub_damaged: scrub.map(|it| it.damaged),
+            damaged_blobs: self.site.content().damaged().len() as u64,
+            quotas_nearly_full: block_in_place(|| {
+                self.quota_reports(caller, crate::QuotaReport::is_nearly_full)
+            }),
             ..SiteReport::default()
         };
         if log.has_lost_authority() {
@@ -77,6 +93,7 @@ impl Node {
                 role => role.to_string(),
             },
             entries_behind: behind.get(&node.member.id).copied(),
+            release: self.site.release_of(node.member.id).map(|release| release.to_string()),
             id: node.member.id.to_string(),
             this_node: node.member.id == self.identity.node,
             address: node.member.address,
@@ -114,6 +131,7 @@ impl Node {
                 damaged: self.is_damaged(caller, &view, path),
                 beneath,
                 all_committed,
+                open_elsewhere: self.open_elsewhere(&rows, ino),
             })
         };
         block_in_place(report).map_err(|error| format!("{}: {error}", spell(path)))

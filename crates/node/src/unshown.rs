@@ -36,6 +36,7 @@ pub(crate) fn report(caller: &Caller, rows: &hawser_site::View, path: &[Name]) -
         damaged: false,
         beneath: None,
         all_committed: None,
+        open_elsewhere: Vec::new(),
     })
 }
 

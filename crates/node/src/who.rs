@@ -28,6 +28,12 @@ impl Who {
     }
 }
 
+/// The user with this name or number.
+pub fn uid_of(text: &str) -> Result<u32, &'static str> {
+    let by_name = || Some(User::from_name(text).ok()??.uid.as_raw());
+    text.parse().ok().or_else(by_name).ok_or("this machine has no such user; give the number")
+}
+
 pub(crate) fn site_name(view: &View, site: SiteId) -> String {
     view.member(site).map_or_else(|| site.to_string(), |member| member.name.to_string())
 }

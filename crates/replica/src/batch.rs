@@ -64,6 +64,9 @@ pub struct Run {
     pub signature: Signature,
     /// For entries whose commits have been taken back.
     pub salvage: Option<Salvage>,
+    /// For a site that has been revoked: a second signature, with the key of its sender's generation.
+    #[serde(with = "hawser_model::Added::<4907>")]
+    pub endorsement: Option<Signature>,
 }
 
 /// What leads from an entry to a primary's signature on commits that have since been taken back.
@@ -137,6 +140,9 @@ pub enum BatchError {
         "the peer has commits that this site, the primary, has no record of making: the commit log has forked"
     )]
     Forked,
+    /// See the message.
+    #[error("the fleet has gone on to {0}, which not every node of the receiving site knows")]
+    UnknownLevel(hawser_model::Level),
 }
 
 /// How full a batch, or a segment of the log, is.

@@ -1,10 +1,10 @@
-//! The commits that have changed the members, the primary or the retention, or used a token. They are few, and are kept for good.
+//! The commits that have changed the members, their releases, the level, the primary, a rule or the retention, or used a token. They are few, and are kept for good.
 //!
 //! A site that adopts another's state goes through them, and so takes none of that on the other's word.
 
 use hawser_model::{Entry, FleetChange, Lamport, SiteId, Succession};
-use hawser_tree::Tree;
 use hawser_tree::storage::{Rows, Table, Txn, load};
+use hawser_tree::{Tree, View};
 use serde::{Deserialize, Serialize};
 
 use crate::sum::{Addend, Sum};
@@ -28,6 +28,18 @@ impl Charter {
         load(rows, Table::Meta, KEY).unwrap_or_default()
     }
 
+    /// As if `author` had logged these, in this order.
+    pub fn of(author: SiteId, changes: &[FleetChange]) -> Self {
+        Self(
+            changes
+                .iter()
+                .cloned()
+                .zip(1..)
+                .map(|(change, at)| Deed { author, lamport: Lamport(at), change })
+                .collect(),
+        )
+    }
+
     pub fn addends(&self) -> impl Iterator<Item = Addend<'_>> {
         self.0.iter().enumerate().map(|(index, deed)| Addend::Deed(index, deed))
     }
@@ -41,6 +53,37 @@ impl Charter {
         })
     }
 
+    /// Its changes of the members that `fleet` lacks, and would accept from the site of `view`. None of them
+    /// shuts out a site that has the fleet's authority, or takes a name that the fleet has given to another.
+    pub fn to_repeat_in(&self, fleet: &Self, view: &View) -> Vec<FleetChange> {
+        let has_authority = |site| site == view.genesis().primary.id || fleet.has_entrusted(site);
+        let theirs = || fleet.0.iter().map(|deed| &deed.change);
+        let is_fit = |change: &&FleetChange| match change {
+            FleetChange::Claim(_) => true,
+            _ if !has_authority(view.site()) => false,
+            FleetChange::Admit(new) => !theirs().any(|it| match it {
+                FleetChange::Admit(old) => {
+                    old.id == new.id || old.name.as_str().eq_ignore_ascii_case(new.name.as_str())
+                }
+                _ => false,
+            }),
+            FleetChange::Retire(site) | FleetChange::Rekey(site, _) | FleetChange::Revoke(site, ..) => {
+                !has_authority(*site)
+            }
+            _ => false,
+        };
+        let lacking = self.0.iter().map(|deed| &deed.change).filter(|ours| theirs().all(|it| it != *ours));
+        lacking.filter(is_fit).cloned().collect()
+    }
+
+    /// The highest level that they reach.
+    pub fn level(&self) -> Option<hawser_model::Level> {
+        self.0
+            .iter()
+            .filter_map(|deed| if let FleetChange::Level(level) = deed.change { Some(level) } else { None })
+            .max()
+    }
+
     /// Adds the next commit, if it is one of those.
     pub fn note_commit(txn: &mut Txn, sum: &mut Sum, entry: &Entry) {
         use FleetChange::*;
@@ -49,9 +92,13 @@ impl Charter {
             | Succession(_)
             | Retire(_)
             | Rekey(..)
+            | Revoke(..)
             | Retain { .. }
             | Found { .. }
-            | Claim(_)),
+            | Claim(_)
+            | Runs(_)
+            | Level(_)
+            | Rules(_)),
         ) = &entry.fleet
         else {
             return;

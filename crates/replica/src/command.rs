@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ingest::may_admit;
 use crate::log::{FIRST_RUN, OriginRow};
-use crate::writer::Writer;
-use crate::{Batch, BatchError, Claim, Log, office, reclaim, rehearsal, transfer};
+use crate::writer::{Writer, WriterIfNeeded};
+use crate::{Batch, BatchError, Claim, Log, ahead, office, reclaim, rehearsal, transfer};
 
 /// An effort that takes some ten milliseconds: how many tentative operations one command may redo.
 pub const EFFORT: u64 = 4096;
@@ -130,6 +130,17 @@ pub enum Command {
     CopyStrays(Vec<hawser_model::ObjectId>),
     /// Like [`Self::Land`], for one version. No longer written.
     LandDelivered(Seen),
+    /// Like [`Self::Lose`] at the primary, for versions that are only damaged, and so go on being shown there.
+    Disown(Vec<(Seen, Option<Seen>)>),
+    /// Shows fresh saves ahead of the log.
+    Preview {
+        /// The peer that has sent them.
+        via: hawser_model::SiteId,
+        /// At most [`crate::MAX_PREVIEWS`].
+        previews: hawser_tree::Previews,
+    },
+    /// Deals with what is shown ahead of the log.
+    Unwind(ahead::Unwinding),
 }
 
 /// What a command returns.
@@ -144,6 +155,8 @@ pub enum Reply {
     Item(Item),
     /// How it went for each thing in an import.
     Imported(Vec<Result<(), CallError>>),
+    /// How it went for each preview.
+    Previewed(Vec<Result<(), hawser_tree::Declined>>),
 }
 
 /// Why a command changed nothing.
@@ -196,6 +209,9 @@ pub enum FleetError {
     /// See the message.
     #[error("the change has too many addresses or too long a one, or is not one that can be asked for")]
     Invalid,
+    /// See the message.
+    #[error("not every site knows that level")]
+    LevelUnknown,
 }
 
 /// The result of a command.
@@ -253,12 +269,23 @@ pub fn execute_for(caller: Option<Stopwatch>, rows: &dyn Rows, now: Time, comman
         (Command::Ingest { effort, .. } | Command::OpenEpoch { effort }, true) => {
             return rehearsal::execute(rows, now, command, (*effort).max(1));
         }
+        (Command::Preview { via, previews }, true) => return ahead::accept(rows, now, *via, previews),
         (Command::Transfer { .. }, true) if rehearsal::is_in_the_way(rows) => {
             return Executed::unchanged(Ok(Reply::Again));
         }
         (_, true) => Tree::open(remembered, now),
     };
     tree.set_caller(caller);
+    if let Command::Call { uid, call } = command {
+        let mut writer = WriterIfNeeded::default();
+        return match tree.call(*uid, call, &mut writer) {
+            Ok(item) => {
+                let log_grew = writer.finish(&mut tree);
+                Executed::new(tree, item.map_or(Reply::Done, Reply::Item), log_grew)
+            }
+            Err(error) => Executed::unchanged(Err(error.into())),
+        };
+    }
     let mut writer = Writer::open(&tree);
     match run(&mut tree, &mut writer, command) {
         Ok(reply) => {
@@ -287,10 +314,11 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
                 *origin != tree.view().origin() && OriginRow::load(tree.rows(), *origin).held == 0
             };
             let origin = origins.into_iter().find(unused).expect("there are more nonces than restarts");
+            let ended = tree.view().origin();
             tree.change_origin(origin);
             writer.head.committing &= !cold;
             if *cold {
-                tree.start_cold(writer.head.lamport);
+                tree.start_cold(ended, writer.head.lamport);
             }
             // What was right to do in its last life, such as opening an epoch, may not be in this.
             rehearsal::abandon(tree.txn());
@@ -298,9 +326,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::OpenEpoch { .. } | Command::Ingest { .. } => {
             unreachable!("these may need a rehearsal")
         }
-        Command::Call { uid, call } => {
-            return Ok(tree.call(*uid, call, writer)?.map_or(Reply::Done, Reply::Item));
-        }
+        Command::Call { .. } => unreachable!("it may need no writer"),
         Command::Import { owner, shipments } => {
             return Ok(Reply::Imported(
                 shipments.iter().flat_map(|goods| tree.import(*owner, goods, writer)).collect(),
@@ -324,10 +350,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::CopyStrays(records) => records.iter().for_each(|record| tree.copy_strays(*record, writer)),
         Command::NodeGone(node) => tree.node_gone(*node, writer),
         Command::Locked(ino, is_locked) => tree.set_locked(*ino, *is_locked),
-        Command::Land(versions) => {
-            tree.read_ahead_of_landing(versions);
-            writer.land(tree, versions);
-        }
+        Command::Land(versions) => writer.land(tree, versions),
         Command::LandDelivered(seen) => writer.land(tree, &[*seen]),
         Command::Discard(objects) => {
             let dropped: Vec<Op> = objects.iter().flat_map(|object| tree.discard(*object)).collect();
@@ -337,6 +360,12 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             for (seen, earlier) in versions {
                 let missing = tree.lose(*seen, *earlier);
                 writer.write_all(tree, &missing);
+            }
+        }
+        Command::Disown(versions) => {
+            for (seen, earlier) in versions {
+                let ops = tree.disown(*seen, *earlier);
+                writer.write_all(tree, &ops);
             }
         }
         Command::Lack(versions) => {
@@ -349,6 +378,8 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::Transfer { id, step } => transfer::step(tree, writer, *id, step)?,
         Command::Fleet(change) => change_fleet(tree, writer, change)?,
         Command::SaveForgotten(versions) => tree.save_forgotten(versions, writer),
+        Command::Preview { .. } => unreachable!("each has a tree of its own"),
+        Command::Unwind(unwinding) => ahead::unwind(tree, writer, unwinding),
         Command::Tend => writer.tend(tree),
         Command::Recognise(claim) if claim.is_signed(tree.view().genesis()) => writer.recognise(tree, *claim),
         Command::Recognise(_) => return Err(FleetError::NoAuthority.into()),
@@ -373,6 +404,17 @@ fn change_fleet(tree: &mut Tree, writer: &mut Writer, change: &FleetChange) -> R
         FleetChange::Admit(_) => false,
         FleetChange::Claim(token) if view.is_claimed(token) => return Err(FleetError::Claimed),
         FleetChange::Claim(_) => false,
+        FleetChange::Runs(release) => view.release_of(view.site()) == Some(*release),
+        FleetChange::Level(_) if !writer.head.committing => return Err(FleetError::NotPrimary),
+        FleetChange::Level(level) if *level > view.common_level() => return Err(FleetError::LevelUnknown),
+        FleetChange::Level(level) => *level <= view.level(),
+        FleetChange::Rules(_) if view.level() < hawser_model::Level::RULES => {
+            return Err(FleetError::LevelUnknown);
+        }
+        FleetChange::Rules(rules) if writer.is_primary || office::are_for_link_of(view.site(), rules) => {
+            rules.is_empty()
+        }
+        FleetChange::Rules(_) => return Err(FleetError::NotPrimary),
         FleetChange::Addresses(new) => view.member(view.site()).is_some_and(|site| site.addresses == *new),
         _ => office::check_request(&view, change).map(|()| office::is_under_way(&view, change))?,
     };

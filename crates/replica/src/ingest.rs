@@ -4,10 +4,11 @@ use std::collections::{BTreeSet, HashSet};
 
 use foldhash::HashMap;
 use hawser_model::{
-    Action, Body, Entry, EntryId, FleetChange, Genesis, Lamport, Member, ObjectId, Op, Seen, SiteId,
-    VersionId,
+    Action, Body, Entry, EntryId, FleetChange, Genesis, Lamport, Member, ObjectId, Op, Seen, SiteId, SiteKey,
+    VersionId, codec,
 };
 use hawser_rules::Inapplicable;
+use hawser_tree::storage::side_by_side;
 use hawser_tree::{Need, Tree, View};
 
 use crate::batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, MAX_ENTRIES, Run};
@@ -15,8 +16,9 @@ use crate::chain::Statement;
 use crate::log::RunRow;
 use crate::log::segment::Reader;
 use crate::replay::Expect;
+use crate::revoked::Standing;
 use crate::writer::Writer;
-use crate::{Claim, office};
+use crate::{Claim, Signature, office};
 
 /// Adds batches to the logs. What they name is checked, and they are shown, from the writer's agenda.
 pub(crate) fn ingest(tree: &mut Tree, writer: &mut Writer, batches: &[Batch]) -> Result<Arrived, BatchError> {
@@ -26,13 +28,30 @@ pub(crate) fn ingest(tree: &mut Tree, writer: &mut Writer, batches: &[Batch]) ->
     let runs = batches.iter().flat_map(|batch| &batch.commits).flat_map(|commits| &commits.runs);
     let reader = Reader::up_to(runs.map(CommitRun::last));
     let (genesis, members, arrived) = (tree.view().genesis().clone(), BTreeSet::new(), Arrived::default());
-    let mut intake = Intake { tree, writer, genesis, members, reader, arrived };
-    for batch in batches {
+    let mut intake = Intake { tree, writer, genesis, members, reader, arrived, signed: Vec::new() };
+    let added = batches.iter().try_for_each(|batch| {
         batch.commits.iter().try_for_each(|commits| intake.commits(commits))?;
         batch.tentative.iter().try_for_each(|run| intake.run(run))?;
         intake.writer.tail.flush(intake.tree.txn());
+        Ok(())
+    });
+    // A forgery is the reason to give, even if it has made a later batch fail.
+    let fleet = intake.genesis.fleet;
+    let are_true = side_by_side(intake.tree.rows(), &intake.signed, |it| {
+        it.statement.is_signed(fleet, &it.key, it.signature)
+    });
+    match intake.signed.into_iter().zip(are_true).find(|(_, is_true)| !is_true) {
+        Some((forged, _)) => Err(forged.otherwise),
+        None => added.map(|()| intake.arrived),
     }
-    Ok(intake.arrived)
+}
+
+/// A signature that has yet to be checked.
+struct Signed {
+    statement: Statement,
+    key: SiteKey,
+    signature: Signature,
+    otherwise: BatchError,
 }
 
 /// The versions that a command's batches have brought.
@@ -41,6 +60,8 @@ pub(crate) struct Arrived {
     made: HashMap<Seen, Made>,
     /// Objects whose bytes an entry may have handed on to another.
     reused: BTreeSet<ObjectId>,
+    /// Those whose entries also delete something.
+    pub possible_backups: Vec<Seen>,
 }
 
 impl Arrived {
@@ -50,9 +71,11 @@ impl Arrived {
     pub fn already_here(&self, view: &View) -> Vec<Seen> {
         let mut here = HashSet::new();
         if self.made.values().any(|made| made.body.bytes_apart().is_some()) {
-            let retained = self.reused.iter().flat_map(|object| view.retained_of(*object));
+            let retained = view.map(&Vec::from_iter(&self.reused), |view, object| view.retained_of(**object));
             here.extend(
                 retained
+                    .into_iter()
+                    .flatten()
                     .filter(|(_, need)| matches!(need, Need::Shown | Need::Revivable))
                     .map(|(content, _)| content),
             );
@@ -71,6 +94,7 @@ struct Intake<'t, 'a> {
     members: BTreeSet<SiteId>,
     reader: Reader,
     arrived: Arrived,
+    signed: Vec<Signed>,
 }
 
 struct Made {
@@ -118,9 +142,14 @@ impl Intake<'_, '_> {
             term: commits.term,
             signature: commits.signature,
         };
-        if !claim.is_signed(&self.genesis) {
-            return Err(BatchError::ForgedCommits);
-        }
+        let (statement, key) =
+            (Statement::Commits(claim.point, claim.state, claim.term), self.genesis.primary.key);
+        self.signed.push(Signed {
+            statement,
+            key,
+            signature: claim.signature,
+            otherwise: BatchError::ForgedCommits,
+        });
         self.writer.tail.sign(claim);
         self.writer.head.term = claim.term;
         self.writer.recognise(self.tree, claim);
@@ -138,10 +167,19 @@ impl Intake<'_, '_> {
         }
         let new = || run.entries.iter().skip_while(|entry| (1..=origin.held).contains(&entry.id.seq));
         let number = self.writer.head.next_run;
+        let standing = if self.writer.head.committing && run.salvage.is_none() {
+            let chain =
+                || new().fold(origin.tip.chain, |chain, entry| chain.with_entry(&codec::encode(entry)));
+            Standing::of(&self.tree.view(), last, run.endorsement, chain)
+        } else {
+            Standing::Good
+        };
         for entry in new() {
             self.admit(entry, false)?;
             if self.writer.head.committing {
-                self.writer.commit_arrival(self.tree, entry)?;
+                self.writer.commit_as(standing, self.tree, entry, |writer, tree| {
+                    writer.commit_arrival(tree, entry)
+                })?;
             } else {
                 self.writer.add_tentative(self.tree, entry, number);
             }
@@ -153,11 +191,15 @@ impl Intake<'_, '_> {
             Some(salvage) if salvage.after.len() as u64 > MAX_ENTRIES => return Err(BatchError::Size),
             Some(salvage) => (salvage.statement(chain), self.genesis.primary.key),
         };
-        if !statement.is_signed(self.genesis.fleet, &key, run.signature) {
-            return Err(BatchError::ForgedEntries(author.id));
-        }
+        let otherwise = BatchError::ForgedEntries(author.id);
+        self.signed.push(Signed { statement, key, signature: run.signature, otherwise });
         if !self.writer.head.committing {
-            let row = RunRow { last, signature: Some(run.signature), salvage: run.salvage.clone() };
+            let row = RunRow {
+                last,
+                signature: Some(run.signature),
+                salvage: run.salvage.clone(),
+                endorsement: run.endorsement,
+            };
             self.writer.end_run(self.tree, number, &row);
         }
         Ok(())
@@ -188,15 +230,24 @@ impl Intake<'_, '_> {
         if !is_entitled && !is_committed {
             return Err(BatchError::NotPrimary(id));
         }
+        if let Some(FleetChange::Level(level)) = entry.fleet
+            && level > view.known_level()
+        {
+            return Err(BatchError::UnknownLevel(level));
+        }
         if matches!(&entry.fleet, Some(FleetChange::Admit(member)) if !may_admit(&view, member)) {
             return Err(BatchError::BadAdmission(id));
         }
         for op in &entry.ops {
             self.follows(entry, op, origin.tip.serial)
                 .map_err(|error| BatchError::Inapplicable(id, error))?;
-            let gives_up_bytes =
-                matches!(op.action, Action::Write { .. } | Action::Delete { .. } | Action::Absorb);
-            self.arrived.reused.extend((gives_up_bytes && entry.ops.len() > 1).then_some(op.seen.object));
+            // A delete may be an entry of its own because another user has touched its draft.
+            let gives_up_bytes = matches!(op.action, Action::Delete { .. })
+                || matches!(op.action, Action::Write { .. } | Action::Absorb) && entry.ops.len() > 1;
+            self.arrived.reused.extend(gives_up_bytes.then_some(op.seen.object));
+        }
+        if entry.ops.iter().any(|op| matches!(op.action, Action::Delete { .. })) {
+            self.arrived.possible_backups.extend(entry.ops.iter().filter_map(Op::made));
         }
         Ok(())
     }

@@ -6,8 +6,8 @@
 
 use ed25519_dalek::SigningKey;
 use hawser_model::{
-    FleetChange, FleetId, Founding, Lamport, Member, SealedAuthority, SignedFounding, SiteId, Succession,
-    Tenure,
+    FleetChange, FleetId, Founding, Lamport, Member, Rule, SealedAuthority, SignedFounding, SiteId,
+    Succession, Tenure,
 };
 use hawser_tree::storage::{Table, load};
 use hawser_tree::{Tree, View};
@@ -44,6 +44,7 @@ pub(crate) fn is_entitled(view: &View, author: SiteId, change: &FleetChange) -> 
     match change {
         FleetChange::Addresses(_)
         | FleetChange::Claim(_)
+        | FleetChange::Runs(_)
         | FleetChange::Acknowledge { .. }
         | FleetChange::Succession(Succession::Accept(_)) => true,
         FleetChange::Succession(Succession::TakeOver { tenure, signature, .. }) => {
@@ -58,8 +59,13 @@ pub(crate) fn is_entitled(view: &View, author: SiteId, change: &FleetChange) -> 
         FleetChange::Found { site, founding, .. } => {
             (*site == author || view.has_authority(author)) && is_founding_of(view, *site, founding)
         }
+        FleetChange::Rules(rules) if are_for_link_of(author, rules) => true,
         _ => view.has_authority(author),
     }
+}
+
+pub(crate) fn are_for_link_of(site: SiteId, rules: &[Rule]) -> bool {
+    rules.iter().all(|rule| matches!(rule, Rule::Link(of, _) if *of == site))
 }
 
 /// Checks a change that an administrator asks of this site.
@@ -84,8 +90,16 @@ pub(crate) fn check_request(view: &View, change: &FleetChange) -> Result<(), Fle
         FleetChange::Succession(Succession::Nominate { during, heir: Some((site, _)) }) => {
             is_current(*during).map(|()| site)?
         }
-        FleetChange::Rekey(site, _) if view.has_authority(*site) => return Err(FleetError::HasAuthority),
-        FleetChange::Retire(site) | FleetChange::Rekey(site, _) => site,
+        FleetChange::Revoke(..) if view.level() < hawser_model::Level::ENDORSEMENTS => {
+            return Err(FleetError::LevelUnknown);
+        }
+        FleetChange::Revoke(site, generation, _) if *generation == view.key_generation(*site) => {
+            return require(*generation > 0, FleetError::Invalid);
+        }
+        FleetChange::Rekey(site, _) | FleetChange::Revoke(site, ..) if view.has_authority(*site) => {
+            return Err(FleetError::HasAuthority);
+        }
+        FleetChange::Retire(site) | FleetChange::Rekey(site, _) | FleetChange::Revoke(site, ..) => site,
         _ => return Err(FleetError::Invalid),
     };
     let is_member = view.members().iter().any(|member| member.id == *other);
@@ -113,9 +127,13 @@ pub(crate) fn note(tree: &mut Tree, author: SiteId, lamport: Lamport, change: &F
             }
         }
         FleetChange::Claim(token) => tree.note_claim(token),
+        FleetChange::Runs(release) => tree.note_release(author, lamport, *release),
+        FleetChange::Level(level) => tree.note_level(*level),
+        FleetChange::Rules(rules) => rules.iter().for_each(|rule| tree.note_rule(author, lamport, rule)),
         FleetChange::Succession(step) => tree.follow_succession(author, lamport, step),
         FleetChange::Retire(site) => tree.retire(*site),
         FleetChange::Rekey(site, generation) => tree.rekey(*site, *generation),
+        FleetChange::Revoke(site, generation, key) => tree.revoke(*site, *generation, *key),
         _ => {}
     }
 }

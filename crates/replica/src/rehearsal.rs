@@ -123,13 +123,14 @@ fn attempt(
         }
         _ => return Err(FleetError::NotPrimary.into()),
     };
-    match std::mem::take(&mut writer.agenda).show(rows, tree, Effort { operations, horizon })? {
+    match std::mem::take(&mut writer.agenda).show(tree, Effort { operations, horizon })? {
         Ok(change) => writer.tail.sum.absorb(change),
         Err(unfinished) => return Ok(Err(unfinished)),
     }
     if let Some(arrived) = arrived {
         let here = arrived.already_here(&View::new(rows));
         writer.land(tree, &here);
+        arrived.possible_backups.into_iter().for_each(|version| tree.note_possible_backup(version));
     }
     Ok(Ok(writer.finish(tree)))
 }

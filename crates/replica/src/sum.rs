@@ -61,15 +61,15 @@ impl Sum {
     }
 
     pub(crate) fn add<'a>(&mut self, addends: impl IntoIterator<Item = Addend<'a>>) {
-        addends.into_iter().for_each(|addend| self.combine(lanes_of(&addend), u16::wrapping_add));
+        addends.into_iter().for_each(|addend| self.combine(lanes(&long_hash(&addend)), u16::wrapping_add));
     }
 
     pub(crate) fn subtract<'a>(&mut self, addends: impl IntoIterator<Item = Addend<'a>>) {
-        addends.into_iter().for_each(|addend| self.combine(lanes_of(&addend), u16::wrapping_sub));
+        addends.into_iter().for_each(|addend| self.combine(lanes(&long_hash(&addend)), u16::wrapping_sub));
     }
 
     pub(crate) fn absorb(&mut self, difference: Self) {
-        difference.0.into_iter().for_each(|lanes| self.combine(*lanes, u16::wrapping_add));
+        difference.0.into_iter().for_each(|lanes| self.combine(lanes.iter().copied(), u16::wrapping_add));
     }
 
     pub(crate) fn plus(mut self, difference: Self) -> Self {
@@ -82,13 +82,13 @@ impl Sum {
         StateHash(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
-    fn combine(&mut self, theirs: [u16; LANES], operation: impl Fn(u16, u16) -> u16) {
+    fn combine(&mut self, theirs: impl Iterator<Item = u16>, operation: impl Fn(u16, u16) -> u16) {
         let ours = self.0.get_or_insert_with(|| Box::new([0; LANES]));
         ours.iter_mut().zip(theirs).for_each(|(ours, theirs)| *ours = operation(*ours, theirs));
     }
 }
 
-fn lanes_of(addend: &Addend) -> [u16; LANES] {
+fn long_hash(addend: &Addend) -> [u8; 2 * LANES] {
     let mut bytes = [0; 2 * LANES];
     let encoded = match addend {
         // The hashes of its large values are known already.
@@ -96,16 +96,18 @@ fn lanes_of(addend: &Addend) -> [u16; LANES] {
         _ => codec::encode(addend),
     };
     blake3::Hasher::new().update(&encoded).finalize_xof().fill(&mut bytes);
-    lanes(&bytes)
+    bytes
 }
 
-fn lanes(bytes: &[u8; 2 * LANES]) -> [u16; LANES] {
-    std::array::from_fn(|lane| u16::from_le_bytes([bytes[2 * lane], bytes[2 * lane + 1]]))
+fn lanes(bytes: &[u8; 2 * LANES]) -> impl Iterator<Item = u16> {
+    bytes.as_chunks().0.iter().map(|lane| u16::from_le_bytes(*lane))
 }
 
 impl From<Bytes> for Sum {
     fn from(bytes: Bytes) -> Self {
-        Self(bytes.first_chunk().map(|bytes| Box::new(lanes(bytes))))
+        let mut sum = Self::default();
+        bytes.first_chunk().into_iter().for_each(|bytes| sum.combine(lanes(bytes), u16::wrapping_add));
+        sum
     }
 }
 

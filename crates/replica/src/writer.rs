@@ -10,12 +10,13 @@ use crate::batch::{BatchError, TARGET_ENTRIES};
 use crate::charter::Charter;
 use crate::log::segment::{Commits, Held, Reader};
 use crate::log::tail::Tail;
-use crate::log::{HEAD_KEY, Head, RunRow};
-use crate::replay::{Agenda, committed_state};
+use crate::log::{HEAD_KEY, Head, RunRow, Tip};
+use crate::replay::{Agenda, Effort, committed_state};
+use crate::revoked::Standing;
 use crate::{Log, Sum, Term, office};
 
 /// An entry ends with the operation that takes it past this.
-const MAX_ENTRY_BYTES: usize = 1 << 20;
+pub(crate) const MAX_ENTRY_BYTES: usize = 1 << 20;
 
 /// The logs while one command adds to them.
 pub(crate) struct Writer {
@@ -25,8 +26,11 @@ pub(crate) struct Writer {
     pub is_primary: bool,
     loaded: Head,
     regime: Regime,
+    origin: Origin,
     /// The primary has committed all that it had held back.
     opens_epoch: bool,
+    /// The log has got another life's entry, or the commit of one that it held.
+    has_taken_in: bool,
     /// The entry that is being written has only the first part of a draft.
     is_mid_draft: bool,
     /// The primary has committed an earlier one's word on bytes, which may have misled its heir.
@@ -43,17 +47,22 @@ impl Writer {
             loaded: head,
             opens_epoch: false,
             is_mid_draft: false,
+            has_taken_in: view.lead().has_layers() && crate::transfer::is_adopting(tree.rows()),
             must_name_heir_again: false,
             perhaps_lost: BTreeSet::new(),
             tail: Tail::default(),
             agenda: Agenda::default(),
             is_primary: view.is_primary(),
             regime: view.regime(),
+            origin: view.origin(),
         }
     }
 
     /// Returns whether there is anything new to tell peers.
     pub fn finish(mut self, tree: &mut Tree) -> bool {
+        if self.has_taken_in || self.head.adoptions != self.loaded.adoptions {
+            tree.check_early_moves();
+        }
         if self.opens_epoch && tree.view().is_primary() {
             self.head.committing = true;
             let opening = FleetChange::OpenEpoch(self.head.epoch + 1, tree.view().regime().tenure);
@@ -110,13 +119,16 @@ impl Writer {
     fn next_entry(&self, tree: &Tree, uid: u32, ops: Vec<Op>, fleet: Option<FleetChange>) -> Entry {
         let origin = tree.view().origin();
         let makes_version = ops.iter().any(|op| op.made().is_some());
-        let (last, sealed) = (self.tail.origin(tree.rows(), origin), tree.view().sealed());
+        let (last, sealed) = (self.tail.origin(tree.rows(), origin), tree.sealed());
         let after = sealed.after.filter(|_| last.held == 0);
         let entry = Entry {
             id: EntryId { origin, seq: last.held + 1 },
-            sealed: Sealed { after, ..if self.is_mid_draft { last.tip.sealed } else { sealed } },
+            sealed: Sealed {
+                after,
+                ..if self.is_mid_draft || tree.view().lead().steps > 0 { last.tip.sealed } else { sealed }
+            },
             lamport: Lamport(self.head.lamport.0 + 1),
-            wall_seconds: tree.now().parts().0,
+            wall_seconds: tree.entry_date(),
             uid,
             ashore: if makes_version { Self::may_store(tree) } else { tree.view().is_primary() },
             ops,
@@ -129,22 +141,10 @@ impl Writer {
     /// Logs this site's next entry.
     pub fn write(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>, fleet: Option<FleetChange>) {
         let entry = self.next_entry(tree, uid, ops, fleet);
-        let origin = entry.id.origin;
-        let mut corrections = Vec::new();
-        tree.note_choices(&entry);
-        if self.head.committing {
-            self.add_committed(tree, &entry).expect("it is the next of its origin");
-            // A move that waited in a draft may revive a version which only an earlier primary held.
-            corrections.extend(entry.ops.iter().flat_map(|op| tree.view().missing_of_revived(op)));
-        } else {
-            // Entries made here with nothing arriving between them are one run.
-            let newest = self.head.next_run.checked_sub(1);
-            let own =
-                |run: &u64| RunRow::load(tree.rows(), *run).is_some_and(|row| row.last.origin == origin);
-            let run = newest.filter(own).unwrap_or(self.head.next_run);
-            self.add_tentative(tree, &entry, run);
-            self.end_run(tree, run, &RunRow { last: entry.id, signature: None, salvage: None });
-        }
+        self.add_own(tree, &entry);
+        // A move that waited in a draft may revive a version which only an earlier primary held.
+        let committed = entry.ops.iter().filter(|_| self.head.committing);
+        let corrections = Vec::from_iter(committed.flat_map(|op| tree.view().missing_of_revived(op)));
         self.tail.sum.absorb(std::mem::take(&mut self.agenda).show_own(tree));
         if !corrections.is_empty() {
             self.tail.keep_with_next();
@@ -152,8 +152,28 @@ impl Writer {
         }
     }
 
+    fn add_own(&mut self, tree: &mut Tree, entry: &Entry) {
+        tree.note_choices(entry);
+        if self.head.committing {
+            return self.add_committed(tree, entry).expect("it is the next of its origin");
+        }
+        // Entries made here with nothing arriving between them are one run.
+        let (newest, origin) = (self.head.next_run.checked_sub(1), entry.id.origin);
+        let own = |run: &u64| RunRow::load(tree.rows(), *run).is_some_and(|row| row.last.origin == origin);
+        let run = newest.filter(own).unwrap_or(self.head.next_run);
+        self.add_tentative(tree, entry, run);
+        self.end_run(
+            tree,
+            run,
+            &RunRow { last: entry.id, signature: None, salvage: None, endorsement: None },
+        );
+    }
+
     /// Logs operations that no user asked for, and that do not depend on each other.
+    /// Those about versions that are only shown early are left out.
     pub fn write_all(&mut self, tree: &mut Tree, ops: &[Op]) {
+        let view = tree.view();
+        let ops = Vec::from_iter(ops.iter().filter(|op| !view.is_early(op.seen)).cloned());
         ops.chunks(TARGET_ENTRIES as usize).for_each(|ops| self.write(tree, 0, ops.to_vec(), None));
     }
 
@@ -165,12 +185,16 @@ impl Writer {
 
     /// Notes that the bytes of `versions` are here. The primary also tells the fleet.
     pub fn land(&mut self, tree: &mut Tree, versions: &[Seen]) {
-        let unstored =
-            versions.iter().filter(|seen| tree.land(**seen).is_some_and(|found| !found.version.stored));
-        let stored: Vec<Op> = unstored.map(|seen| Op { seen: *seen, action: Action::Stored }).collect();
-        if Self::may_store(tree) {
-            self.write_all(tree, &stored);
+        let mut unstored = tree.land_all(versions);
+        unstored.retain(|seen| !tree.view().is_early(*seen));
+        if unstored.is_empty() || !Self::may_store(tree) {
+            return;
         }
+        for versions in unstored.chunks(TARGET_ENTRIES as usize) {
+            let ops = versions.iter().map(|seen| Op { seen: *seen, action: Action::Stored }).collect();
+            self.add_own(tree, &self.next_entry(tree, 0, ops, None));
+        }
+        self.show_now(tree).expect("entries made from what is shown apply to it");
     }
 
     /// Whether bytes that are here count as stored. An heir could never catch up if more kept coming.
@@ -236,6 +260,7 @@ impl Writer {
         self.perhaps_lost.extend(entry.ops.iter().filter(may_lose).map(|op| op.seen.object));
         if let Some(run) = held.run {
             self.leave_run(tree, run, id);
+            self.has_taken_in = true;
         }
         self.agenda.commit(entry, self.head.csn, held.run.is_some());
         Ok(())
@@ -257,10 +282,20 @@ impl Writer {
             let seq = self.tail.origin(tree.rows(), run.last.origin).committed + 1;
             let held = reader.read(tree.rows(), EntryId { seq, ..run.last });
             let entry = held.entry();
-            self.commit(tree, &entry, &held)?;
-            if entry.id.origin != tree.view().origin() && speaks_of_bytes(&entry) {
-                self.correct_gathered(tree, &entry)?;
-            }
+            let standing = if run.signature.is_some() && run.salvage.is_none() {
+                Standing::of(&tree.view(), run.last, run.endorsement, || {
+                    Reader::default().read(tree.rows(), run.last).chain
+                })
+            } else {
+                Standing::Good
+            };
+            self.commit_as(standing, tree, &entry, |writer, tree| {
+                writer.commit(tree, &entry, &held)?;
+                if entry.id.origin != tree.view().origin() && speaks_of_bytes(&entry) {
+                    writer.correct_gathered(tree, &entry)?;
+                }
+                Ok(())
+            })?;
         }
         Ok(())
     }
@@ -289,26 +324,55 @@ impl Writer {
         if corrections.is_empty() {
             return Ok(());
         }
-        let own = view.origin();
+        self.tail.keep_with_next();
+        self.commit_aside(tree, corrections, entry.lamport)
+    }
+
+    /// The origin of the next entry that is [committed aside](Self::commit_aside), and where its log ends.
+    pub fn side_origin(&self, tree: &Tree) -> (Origin, Tip) {
+        let own = tree.view().origin();
         let origins = (0..).map(|step| Origin { nonce: (!own.nonce).wrapping_add(step), ..own });
         let mut rows = origins.map(|origin| (origin, self.tail.origin(tree.rows(), origin)));
-        // Earlier corrections may have been taken back.
+        // Earlier ones may have been taken back.
         let (origin, row) = rows.find(|(_, row)| row.held == row.committed).expect("some origin is unused");
-        let id = EntryId { origin, seq: row.held + 1 };
-        let lamport = Lamport(entry.lamport.max(row.tip.lamport).0 + 1);
-        self.tail.keep_with_next();
-        // It says nothing of the site's drafts, whose entries come after it.
-        let sealed = Sealed::default();
-        self.add_committed(
-            tree,
-            &Entry { id, lamport, sealed, ..self.next_entry(tree, 0, corrections, None) },
-        )
+        (origin, row.tip)
+    }
+
+    /// For a primary: commits `ops` ahead of any tentative entries of its own. They name nothing later than `after`.
+    pub fn commit_aside(&mut self, tree: &mut Tree, ops: Vec<Op>, after: Lamport) -> Result<(), BatchError> {
+        let (origin, tip) = self.side_origin(tree);
+        let id = EntryId { origin, seq: self.tail.origin(tree.rows(), origin).held + 1 };
+        let after = if self.head.committing { self.head.lamport } else { after.max(tip.lamport) };
+        let entry = Entry {
+            id,
+            lamport: Lamport(after.0 + 1),
+            wall_seconds: tree.entry_date(),
+            uid: 0,
+            // The bytes of a new version may not be here.
+            ashore: tree.view().is_primary() && ops.iter().all(|op| op.made().is_none()),
+            ops,
+            fleet: None,
+            // It says nothing of the site's drafts, whose entries come after it.
+            sealed: Sealed::default(),
+        };
+        self.add_committed(tree, &entry)
+    }
+
+    /// Shows all that has been added so far, however long that takes.
+    pub fn show_now(&mut self, tree: &mut Tree) -> Result<(), BatchError> {
+        let shown =
+            std::mem::take(&mut self.agenda).show(tree, Effort { operations: u64::MAX, horizon: None })?;
+        self.tail.sum.absorb(shown.ok().expect("the effort has no limit"));
+        Ok(())
     }
 
     fn hold(&mut self, tree: &mut Tree, entry: &Entry, run: Option<u64>) -> Held {
         self.head.lamport = self.head.lamport.max(entry.lamport);
         entry.fleet.iter().for_each(|change| office::note(tree, entry.id.origin.site, entry.lamport, change));
         tree.note_dates(entry);
+        self.has_taken_in |= entry.id.origin != self.origin;
+        tree.note_attr_edits(entry);
+        tree.lift_latches(entry);
         let now = tree.now();
         self.tail.hold(tree.txn(), entry, run, now)
     }
@@ -333,8 +397,41 @@ fn speaks_of_bytes(entry: &Entry) -> bool {
     entry.ops.iter().any(speaks)
 }
 
+/// A writer that is opened by its first entry. Most calls log nothing, and then do not depend on where the logs end.
+#[derive(Default)]
+pub(crate) struct WriterIfNeeded(Option<Writer>);
+
+impl WriterIfNeeded {
+    /// See [`Writer::finish`].
+    pub fn finish(self, tree: &mut Tree) -> bool {
+        let writer = self.0.or_else(|| tree.has_loose_ends().then(|| Writer::open(tree)));
+        writer.is_some_and(|writer| writer.finish(tree))
+    }
+}
+
+impl Journal for WriterIfNeeded {
+    fn append(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>) {
+        self.0.get_or_insert_with(|| Writer::open(tree)).append(tree, uid, ops);
+    }
+
+    fn append_part(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>) {
+        self.0.get_or_insert_with(|| Writer::open(tree)).append_part(tree, uid, ops);
+    }
+}
+
 impl Journal for Writer {
     fn append(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>) {
+        self.write_draft(tree, uid, ops, true);
+    }
+
+    fn append_part(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>) {
+        self.write_draft(tree, uid, ops, false);
+    }
+}
+
+impl Writer {
+    fn write_draft(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>, is_its_end: bool) {
+        let Some(ops) = tree.hold_back_entry(uid, ops, self.head.lamport) else { return };
         // Only huge extended attributes on dozens of files make a draft too large for other sites to take whole.
         let (mut entry, mut bytes) = (Vec::new(), 0);
         self.is_mid_draft = true;
@@ -346,7 +443,7 @@ impl Journal for Writer {
             bytes += codec::encode(&op).len();
             entry.push(op);
         }
-        self.is_mid_draft = false;
+        self.is_mid_draft = !is_its_end;
         if !entry.is_empty() {
             self.write(tree, uid, entry, None);
         }

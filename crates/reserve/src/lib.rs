@@ -26,6 +26,12 @@ use std::os::unix::fs::MetadataExt;
 /// With more than this free, there will be time to take hold of the reserve when the disk begins to fill.
 pub const FAR_FROM_FULL_BYTES: u64 = 4 << 30;
 
+/// Whether the disk that has `dir` is known to have [`FAR_FROM_FULL_BYTES`] free.
+pub fn is_far_from_full(dir: &std::path::Path) -> bool {
+    rustix::fs::statvfs(dir)
+        .is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) > FAR_FROM_FULL_BYTES)
+}
+
 /// Leaves the file's length and bytes as they are.
 fn allocate(file: &File, offset: u64, bytes: u64) -> io::Result<()> {
     let ahead = rustix::fs::FallocateFlags::KEEP_SIZE;

@@ -14,8 +14,9 @@
 
 use hawser_model::{Action, Attrs, Name, ObjectId, Op, Place, Seen, VersionId};
 
-use crate::apply::{Context, Outcome, Surroundings, version};
+use crate::apply::{Context, Outcome, Surroundings};
 use crate::object::{Branch, Dismissal, NoteKind, Object, OldVersion, Version};
+use crate::saves::version;
 
 /// Who else could read the file has been forgotten with it.
 const FILE_MODE: u16 = 0o600;

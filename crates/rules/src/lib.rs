@@ -6,10 +6,14 @@
 
 mod apply;
 mod ascent;
+mod attributes;
 mod backup_name;
+mod deletes;
 mod forget;
 mod guarding;
+mod moves;
 mod object;
+mod saves;
 
 pub use apply::*;
 pub use ascent::Ascent;

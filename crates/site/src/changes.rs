@@ -61,6 +61,11 @@ pub trait Cache: Send + Sync {
         Box::pin(async {})
     }
 
+    /// The part of that for which this node's own calls wait too. If the node has no lease, it ends once nothing rests on one.
+    fn recalled(&self) -> Pin<Box<dyn Future<Output = ()> + Send>> {
+        Box::pin(async {})
+    }
+
     /// Whether it has anything that no lease limits. Other nodes' calls then wait for this node even if it is no tenant.
     fn outlasts_leases(&self) -> bool {
         false
@@ -86,10 +91,11 @@ pub(crate) struct Published {
     /// How much it has brought in this run. It falls behind the clock whenever the site stalls.
     pub time_passed: Mutex<Duration>,
     pub retired: crate::bytes::Retired,
+    pub marks: crate::census::Marks,
 }
 
 impl Published {
-    pub fn new() -> Self {
+    pub fn new(data: &std::path::Path) -> Self {
         Self {
             view: RwLock::default(),
             positions: watch::Sender::default(),
@@ -101,6 +107,7 @@ impl Published {
             time_passed_at: Instant::now().into(),
             time_passed: Mutex::default(),
             retired: Default::default(),
+            marks: crate::census::Marks::new(data),
         }
     }
 

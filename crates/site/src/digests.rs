@@ -1,7 +1,9 @@
 //! Nodes compare what they show, so that a split is an alarm and not a silent wrong answer.
 //!
-//! The site log sees to it that they apply the same entries. This finds those that have got different trees from them.
+//! The site log sees to it that they apply the same entries. This finds those whose trees differ all the same.
 //! Only rows at one position of one era are compared, so a node that lags, or has another history, raises nothing.
+//!
+//! The tree's digest is a row, which the leader's next change overwrites. So a node first notes how its own had [drifted](drift).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -9,10 +11,11 @@ use std::time::Duration;
 use hawser_model::{NodeId, codec};
 use hawser_net::{NodeAddr, Service};
 use hawser_tree::Digest;
-use hawser_tree::storage::Rows;
+use hawser_tree::storage::{Changes, Rows, Table, Txn, load};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::order::Row;
 use crate::{Position, Site, address_of, order};
 
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
@@ -20,7 +23,7 @@ const COMPARE_EVERY: Duration = Duration::from_secs(1);
 /// Busy nodes end their commits at different positions, but among so many some are the same.
 const KEPT: usize = 128;
 
-/// A node that has executed a poison command differs until it hears so, and then mends itself.
+/// After an upgrade a node may differ until it hears so, and then mends itself.
 const DIFFERENCES_IN_A_ROW: u32 = 5;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -36,11 +39,30 @@ pub(crate) struct Digests {
     differences: Mutex<BTreeMap<NodeId, u32>>,
 }
 
+pub(crate) fn of_tree(rows: &dyn Rows) -> Digest {
+    if hawser_replica::is_started(rows) {
+        hawser_tree::View::new(rows).totals().digest
+    } else {
+        Digest::default()
+    }
+}
+
+/// A lasting mark for rows that do not have the digest which the leader's had at the same point.
+pub(crate) fn drift(rows: &dyn Rows, leaders: Digest) -> Option<Changes> {
+    let drift = of_tree(rows).0 ^ leaders.0;
+    (drift != 0).then(|| {
+        let mut txn = Txn::new(rows);
+        txn.put(Table::Host, Row::Drift.key(), &drift);
+        txn.into_changes()
+    })
+}
+
 impl Digests {
     /// Notes the rows of a commit.
     pub fn note(&self, position: Position, rows: &dyn Rows) {
         if hawser_replica::is_started(rows) {
-            let digest = hawser_tree::View::new(rows).totals().digest;
+            let drift: u128 = load(rows, Table::Host, Row::Drift.key()).unwrap_or_default();
+            let digest = Digest(of_tree(rows).0 ^ drift.rotate_left(1));
             let (sample, mut samples) =
                 (Sample { at: (position, order::era(rows)), digest }, self.samples.lock());
             samples.retain(|earlier| earlier.at.0 < position);

@@ -33,6 +33,9 @@ const OWN_ROLL_CALLS: u32 = 4;
 /// A flush of content can be of many megabytes, so it may take as long as this many syncs of the log.
 const SYNCS_PER_FLUSH: u32 = 3;
 
+/// A node applies about so much of the log in the time that one file adds to a snapshot, and to the sweep that follows it.
+const LOG_BYTES_PER_ITEM: u64 = 2048;
+
 impl Site {
     /// Stops waiting for other sites' word on the drafts [in doubt](hawser_tree::DraftInfo::is_in_doubt), if one of them
     /// `matters` to somebody who needs it in the log now.
@@ -44,13 +47,28 @@ impl Site {
     }
 
     pub(crate) async fn do_duties(&self) {
-        tokio::join!(self.lead_when_elected(), self.call_the_roll(), self.watch_flushes());
+        tokio::join!(
+            self.lead_when_elected(),
+            self.call_the_roll(),
+            self.watch_flushes(),
+            self.weigh_snapshots()
+        );
     }
 
     /// Every node's duty, so that one which cannot store bytes does not lead.
     async fn watch_flushes(&self) {
         loop {
             self.0.log.note_disk_wait(self.content().flushing_for() / SYNCS_PER_FLUSH);
+            sleep(ROLL_CALL).await;
+        }
+    }
+
+    /// Also every node's, since any may be leading when one that is away comes back.
+    async fn weigh_snapshots(&self) {
+        loop {
+            let started = Some(self.view()).filter(|view| hawser_replica::is_started(view));
+            let items = started.map_or(0, |view| view.tree().totals().items);
+            self.0.log.note_snapshot_cost(items.saturating_mul(LOG_BYTES_PER_ITEM));
             sleep(ROLL_CALL).await;
         }
     }
@@ -75,6 +93,7 @@ impl Site {
         tokio::join!(
             self.tick_drafts(),
             self.publish_addresses(),
+            self.publish_release(),
             self.do_chores(),
             self.watch_for_missing_bytes()
         );

@@ -1,24 +1,32 @@
 //! One site as one machine, whether it has one node, three or five.
 //!
-//! Every change is an [order](order) in the site log, which every node [executes](machine) on its
-//! own rows. File bytes are [made durable on a majority](Site::secure) before the order that names
+//! Every change is an [order](order), which the leader [executes](leader). The site log carries the
+//! rows that it has changed, and every node [stores](machine) them.
+//! File bytes are [made durable on a majority](Site::secure) before the order that names
 //! them, or, if they are few, [go with it](Site::cargo).
 //!
 //! Calls on a [`Site`] wait while there is no majority: none fails for that, and none answers from
 //! stale state. To stop waiting, drop the future. What it had submitted takes effect at most once.
 
+mod ahead;
 mod bytes;
+mod census;
 mod changes;
 mod digests;
 mod duties;
 mod founding;
+mod guesses;
+mod leader;
 mod leases;
+mod link_ledgers;
 mod locks;
 mod log_thread;
 mod machine;
 mod order;
+mod outcome;
 mod poison;
 mod reclaim;
+mod releases;
 mod remote;
 mod seed;
 mod start;
@@ -44,14 +52,16 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-pub use bytes::{BytesError, Cargo, Damage, FullDisk, RoomSearch, Scrub, SitePin, blocking};
+pub use bytes::{BytesError, Cargo, Damage, FullDisk, RoomSearch, Scrub, Scrubbed, SitePin, blocking};
+pub use census::{Breakdown, OverQuota, Quota, Sums};
 pub use changes::{Applied, Cache, Change, Changes};
 pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
 pub use locks::{Family, Fence, Holder, Lock, LostLock, Mode};
 pub use order::Found;
 use order::{Answer, Order, Stamped};
 pub use poison::{POISON_DIR, Poison, Sort};
-pub use seed::{disown, found_on_seed};
+pub use releases::UnknownLevel;
+pub use seed::{disown, found_on_backup, found_on_seed};
 pub use start::{CONTENT_DIR, Config, LOG_DIR, ROWS_DIR, StartError, found, found_as};
 pub use view::View;
 pub use voters::RemoveError;
@@ -76,7 +86,8 @@ struct Shared {
     usher: locks::Usher,
     leases: leases::Leases,
     keeper: bytes::Keeper,
-    jury: Arc<poison::Jury>,
+    census: census::Census,
+    neighbours: Arc<poison::Neighbours>,
     /// Each call that is waiting for the site holds a clone.
     waiting: Arc<()>,
     /// By user. Held by a call on a [long record](LONG_RECORD_BYTES) while it is in the site log.
@@ -251,13 +262,15 @@ impl Site {
             }
             _ => None,
         };
-        let answer = self.submit_as(order, cargo, handling).await;
+        let ask = async { if self.calls_waiting() == 1 { self.ask_tenants_ahead() } else { HashMap::new() } };
+        let (answer, asked) = tokio::join!(biased; self.submit_as(order, cargo, handling), ask);
         drop(turn);
         if vacates {
             self.0.vacated_at.send_replace(self.stopwatch());
         }
         // An election says nothing of how busy the site is.
-        self.wait_for_tenants(if term() == first_term { began.elapsed() } else { Duration::ZERO }).await;
+        let call_time = if term() == first_term { began.elapsed() } else { Duration::ZERO };
+        self.wait_for_tenants(call_time, asked).await;
         answer
     }
 
@@ -275,6 +288,7 @@ impl Site {
     }
 
     async fn submit_as(&self, order: Order, cargo: Cargo, handling: Handling) -> Answer {
+        tracing::trace!(call = ?order.call(), "asking for a round");
         let (at, stopwatch_ms) = (SystemTime::now().into(), self.stopwatch().as_millis() as u64);
         let stamped = Stamped { by: self.0.node, at, stopwatch_ms, order, cargo };
         let Some(stamped) = self.try_out(stamped).await else { return Answer::POISON };

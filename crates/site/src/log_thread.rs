@@ -4,9 +4,14 @@
 //! threads each would wake another, which costs more than that. Nothing here may block: disks and commands have
 //! threads of their own. The thread ends when the log has closed.
 
+use std::time::Duration;
+
 use hawser_net::{Net, Service};
 use hawser_sitelog::{Config, OpenError, SiteLog, StateMachine, Transport};
 use tokio::sync::oneshot;
+
+/// In effect for ever. A runtime that has no thread for work that blocks panics if the machine will not give it one.
+const HELPERS_LAST: Duration = Duration::from_secs(1 << 30);
 
 /// Like [`SiteLog::open`], on a new thread.
 pub(crate) async fn open(
@@ -17,7 +22,11 @@ pub(crate) async fn open(
 ) -> Result<SiteLog, OpenError> {
     let (opened, outcome) = oneshot::channel();
     let run = move || {
-        let runtime = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
+        let runtime = match tokio::runtime::Builder::new_current_thread()
+            .enable_all()
+            .thread_keep_alive(HELPERS_LAST)
+            .build()
+        {
             Ok(runtime) => runtime,
             Err(error) => return drop(opened.send(Err(error.into()))),
         };

@@ -1,4 +1,4 @@
-//! What goes in the site log, and what it does to the rows. Pure: every node gets the same result.
+//! What nodes ask of their site, and what it does to the rows. Pure.
 
 use hawser_model::{Content, NodeId, Place, Tenure, Time};
 use hawser_replica::{Command, Executed, Frontier, Refusal, Reply};
@@ -7,13 +7,13 @@ use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row, load};
 use hawser_tree::{At, Call, CallError, Event, Ino, RenameMode, Stopwatch};
 use serde::{Deserialize, Serialize};
 
-use crate::bytes::{Cargo, note_thinned, release_history};
+use crate::bytes::{Cargo, Thinning, note_thinning, release_history};
 use crate::leases;
 use crate::locks::{self, Family, Fence, Holding, Lock, Queue, Ticket, Waiter, losses};
 use crate::poison::{self, StepId};
 use crate::voters;
 
-/// An order as the log holds it.
+/// An order as it is submitted.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Stamped {
     pub by: NodeId,
@@ -50,7 +50,7 @@ pub(crate) enum Order {
     Holders(Vec<(NodeId, bool)>),
     /// Another site, which knew of this tenure, has said that this one is retired. `None` takes that back.
     Retired(Option<Tenure>),
-    /// The site has skipped this step. A node that has executed it must not go on.
+    /// Does nothing. The logs of earlier releases have it.
     ConfirmPoison(StepId),
     /// An administrator has seen the steps that were skipped.
     ClearPoison,
@@ -58,7 +58,7 @@ pub(crate) enum Order {
     Nothing,
     /// An administrator lets full disks give up the history so far, of one user or of all.
     ReleaseHistory { user: Option<u32>, up_to: Frontier },
-    /// A disk has given up some of the history so far.
+    /// Only in old logs.
     ThinnedHistory(Frontier),
     /// An administrator promises that no disk is put back unannounced, or takes that back.
     TrustDisks(bool),
@@ -68,6 +68,10 @@ pub(crate) enum Order {
     LeaveQueue(Ino, Ticket),
     /// A waiter has not taken its turn, so those of its node lose their places.
     PassOver(Ino, Ticket),
+    /// A disk has given up some of the history so far.
+    Thinned(Box<Thinning>),
+    /// What the site's link has carried in that month.
+    LinkLedger(String, Vec<u8>),
 }
 
 /// The directories that a kernel has found under the names of a rename or `rmdir`. Another node may have moved them since.
@@ -107,6 +111,7 @@ impl Order {
 }
 
 /// What an [`Executor`] does at a time.
+#[derive(Serialize, Deserialize)]
 pub(crate) enum Step {
     /// A leadership starts.
     Begin(Era),
@@ -194,12 +199,16 @@ pub(crate) enum Row {
     Retired = 21,
     /// See [`Order::ReleaseHistory`].
     ReleasedHistory = 37,
-    /// See [`Order::ThinnedHistory`].
-    ThinnedHistory = 38,
+    /// A serial number → what a disk has [given up](Order::Thinned). Old stores have an unused row 38.
+    Thinnings = 39,
     /// See [`Order::TrustDisks`].
     TrustDisks = 45,
     /// Inode → who waits for locks on it.
     Queue = 46,
+    /// Month → its [ledger](Order::LinkLedger).
+    LinkLedger = 49,
+    /// How this copy of the rows has [differed](crate::digests) from the leader's. No entry of the log has it.
+    Drift = 145,
 }
 
 impl Row {
@@ -273,16 +282,12 @@ fn misses_directory(rows: &dyn Rows, call: &Call, removed: Option<Ino>) -> bool 
 }
 
 /// What orders have done, beyond changing rows.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Effects {
     pub events: Vec<(Option<NodeId>, Event)>,
     pub locks_changed: bool,
     /// A program made a call.
     pub called: bool,
-    /// A step was poison.
-    pub has_skipped: bool,
-    /// The site has skipped this step, and these rows come from executing it.
-    pub misstep: Option<StepId>,
 }
 
 impl Effects {
@@ -393,27 +398,28 @@ impl Executor<'_> {
                 self.txn.put(Table::Host, Row::Retired.key(), &tenure);
                 Answer::Done
             }
-            Order::TrustDisks(trusts) => {
-                self.txn.put(Table::Host, Row::TrustDisks.key(), &trusts);
+            Order::LinkLedger(ref month, ref ledger) => {
+                self.txn.put(Table::Host, Row::LinkLedger.key().bytes(month.as_bytes()), ledger);
                 Answer::Done
             }
-            Order::ConfirmPoison(id) => {
-                self.effects.misstep = (!poison::confirm(&mut self.txn, id)).then_some(id);
+            Order::TrustDisks(trusts) => {
+                self.txn.put(Table::Host, Row::TrustDisks.key(), &trusts);
                 Answer::Done
             }
             Order::ReleaseHistory { user, ref up_to } => {
                 release_history(&mut self.txn, user, up_to);
                 Answer::Done
             }
-            Order::ThinnedHistory(ref at) => {
-                note_thinned(&mut self.txn, at);
+            Order::ThinnedHistory(_) => Answer::Done,
+            Order::Thinned(ref thinning) => {
+                note_thinning(&mut self.txn, thinning);
                 Answer::Done
             }
             Order::ClearPoison => {
                 poison::clear(&mut self.txn);
                 Answer::Done
             }
-            Order::GiveUp { .. } | Order::Nothing => Answer::Done,
+            Order::GiveUp { .. } | Order::ConfirmPoison(_) | Order::Nothing => Answer::Done,
         }
     }
 

@@ -4,12 +4,15 @@
 //! are at work, other sites' work goes in slices that take a fraction of a save, and none starts in the
 //! middle of one. Otherwise it goes in large slices, which is several times as fast.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::{join_all, try_join_all};
 use hawser_model::{Seen, codec};
 use hawser_replica::{Batch, Command, EFFORT, MAX_BATCHES, Refusal, Reply, transfer};
 use hawser_sitelog::Handling;
-use tokio::sync::Mutex;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::order::Order;
 use crate::{Cargo, Site, Sort};
@@ -31,8 +34,12 @@ struct Slice {
     effort: u64,
 }
 
+/// For one thread: see [`Slice::for_threads`].
 const SMALL: Slice = Slice { weight: 64, versions: 24, effort: EFFORT / 8 };
-const LARGE: Slice = Slice { weight: 32 * 64, versions: 512, effort: EFFORT };
+const LARGE: Slice = Slice { weight: 32 * 64, versions: 2048, effort: EFFORT };
+
+/// While entries wait, landing leaves them most of the time. Fresh saves are behind them, and they supersede much that is incoming.
+const MOST_VERSIONS_BESIDE_ENTRIES: usize = 512;
 
 /// A batch has a signature to check, however little is in it.
 const LEAST_WEIGHT: u64 = 4;
@@ -47,6 +54,11 @@ fn weight_of(batch: &Batch) -> u64 {
 }
 
 impl Slice {
+    /// One that takes not much longer when so many share it. Less of the work on entries can be shared.
+    fn for_threads(self, threads: usize) -> Self {
+        Self { weight: self.weight * threads.div_ceil(2) as u64, versions: self.versions * threads, ..self }
+    }
+
     /// How many of `batches` it takes. A peer that commits as fast as people here save sends many small
     /// ones, and with one to a slice a busy site would fall ever further behind.
     fn takes(&self, batches: &[Batch]) -> usize {
@@ -59,24 +71,37 @@ impl Slice {
     }
 }
 
-/// Held for each slice, so that they go one at a time. Says how long the next may wait for a lull: no
-/// longer than slices have worked, since in a full office none ever comes.
-#[derive(Default)]
-pub(crate) struct Turn(Mutex<Duration>);
+/// One slice is executed while the one before it is logged and stored.
+const IN_FLIGHT: usize = 2;
+
+pub(crate) struct Turn {
+    /// How long a slice may wait for a lull: no longer than slices have worked, since in a full office none ever comes.
+    patience: Mutex<Duration>,
+    in_flight: Semaphore,
+    /// Each intake that is under way holds a clone.
+    intakes: Arc<()>,
+}
+
+impl Default for Turn {
+    fn default() -> Self {
+        Self { patience: Mutex::default(), in_flight: Semaphore::new(IN_FLIGHT), intakes: Arc::default() }
+    }
+}
 
 impl Site {
     /// Executes one slice of work that nobody here is waiting for. On return it is durable on a
     /// majority, and this node shows it.
     pub async fn execute_remote(&self, command: Command) -> Result<Reply, Refusal> {
         self.ready().await;
-        let mut patience = self.0.remote_turn.0.lock().await;
-        let queued = Instant::now();
-        while (self.calls_waiting() > 0 || self.was_called_within(LULL)) && queued.elapsed() < *patience {
+        let turn = &self.0.remote_turn;
+        let _in_flight = turn.in_flight.acquire().await;
+        let (queued, patience) = (Instant::now(), std::mem::take(&mut *turn.patience.lock()));
+        while (self.calls_waiting() > 0 || self.was_called_within(LULL)) && queued.elapsed() < patience {
             tokio::time::sleep(LULL / 4).await;
         }
         let (left, began) = (patience.saturating_sub(queued.elapsed()), Instant::now());
         let answer = self.submit_as(Order::Replica(command), Cargo::default(), Handling::Background).await;
-        *patience = PATIENCE.min(left + began.elapsed());
+        *turn.patience.lock() = PATIENCE.min(left + began.elapsed());
         answer.into_reply()
     }
 
@@ -84,6 +109,7 @@ impl Site {
     /// After a refusal, only those before some point are in.
     pub async fn ingest(&self, mut batches: &[Batch]) -> Result<(), Refusal> {
         self.ready().await;
+        let _intake = Arc::clone(&self.0.remote_turn.intakes);
         let ingest =
             |batches: &[Batch]| Command::Ingest { batches: batches.to_vec(), effort: self.slice().effort };
         while !batches.is_empty() {
@@ -91,7 +117,13 @@ impl Site {
             let command = ingest(now);
             self.wait_for_room_for(&command).await;
             match self.execute_remote(command).await? {
-                Reply::Again => while self.execute_remote(ingest(&[])).await? == Reply::Again {},
+                Reply::Again => {
+                    let go_on = async |_| {
+                        while self.execute_remote(ingest(&[])).await? == Reply::Again {}
+                        Ok::<_, Refusal>(())
+                    };
+                    try_join_all((0..IN_FLIGHT).map(&go_on)).await?;
+                }
                 _ => batches = later,
             }
         }
@@ -119,21 +151,36 @@ impl Site {
 
     /// Shows versions whose bytes are durable at this site, in slices.
     /// One that is refused does not hold the others up.
-    pub async fn land(&self, mut versions: &[Seen]) -> Result<(), Refusal> {
-        let mut outcome = Ok(());
-        while !versions.is_empty() {
+    pub async fn land(&self, versions: &[Seen]) -> Result<(), Refusal> {
+        let rest = Mutex::new(versions);
+        let next = || {
             let most = if self.suspects(Sort::Landing) { 1 } else { self.slice().versions };
-            let now;
-            (now, versions) = versions.split_at(versions.len().min(most));
-            outcome = outcome.and(self.execute_remote(Command::Land(now.to_vec())).await.map(drop));
-        }
-        outcome
+            let mut rest = rest.lock();
+            let count = rest.len().min(most).max(1);
+            rest.split_off(..count).map(|now| Command::Land(now.to_vec()))
+        };
+        let land = async |_| {
+            let mut outcome = Ok(());
+            while let Some(command) = next() {
+                outcome = outcome.and(self.execute_remote(command).await.map(drop));
+            }
+            outcome
+        };
+        join_all((0..IN_FLIGHT).map(&land)).await.into_iter().collect()
     }
 
     fn slice(&self) -> Slice {
         // On a disk that is nearly full, a large one would overshoot into the room that is kept for saves.
         let is_cramped = self.content().space().is_ok_and(|space| space.incoming_bytes == 0);
-        if is_cramped || self.was_called_within(AT_WORK_FOR) { SMALL } else { LARGE }
+        if is_cramped {
+            SMALL
+        } else if self.was_called_within(AT_WORK_FOR) {
+            SMALL.for_threads(hawser_store::reader_count())
+        } else if Arc::strong_count(&self.0.remote_turn.intakes) > 1 {
+            Slice { versions: MOST_VERSIONS_BESIDE_ENTRIES, ..LARGE }
+        } else {
+            LARGE
+        }
     }
 
     fn was_called_within(&self, span: Duration) -> bool {

@@ -1,4 +1,4 @@
-//! A copy of one site's rows, on its way to being another's.
+//! A copy of one site's rows, on its way to being another's, or that site's own again.
 
 use std::io;
 use std::path::Path;
@@ -9,7 +9,7 @@ use hawser_model::{Founding, Member, Time};
 use hawser_net::NodeAddr;
 use hawser_replica::seed;
 use hawser_store::{OpenError, Store};
-use hawser_tree::storage::{Rows, Table, Txn};
+use hawser_tree::storage::{Changes, Rows, Table, Txn};
 
 use crate::order::Row;
 use crate::start::{LOG_DIR, ROWS_DIR, StartError, member};
@@ -37,8 +37,30 @@ pub fn found_on_seed(
     let mut txn = Txn::resume(&rows, seed::hand_over(&rows, now, site));
     // With a clock, the first era draws an origin as any later one does.
     txn.put(Table::Host, Row::Clock.key(), &now);
+    found_on(&mut store, txn.into_changes(), dir, node, founding)
+}
+
+/// Like [`crate::found`], where `dir` has this site's own stores, from a backup. The locks and open files of its
+/// former nodes stay until it has started cold, and given those nodes up.
+pub fn found_on_backup(dir: &Path, node: &NodeAddr, founding: Founding) -> Result<(), StartError> {
+    let mut store = Store::open(&dir.join(ROWS_DIR))?;
+    let rows = store.snapshot().clone();
+    let mut txn = Txn::new(&rows);
+    for kind in [Row::Tenants, Row::Proposal, Row::Holders, Row::TrustDisks].map(|kind| [kind as u8]) {
+        rows.scan(Table::Host, &kind, &kind).for_each(|(key, _)| txn.delete(Table::Host, key));
+    }
+    found_on(&mut store, txn.into_changes(), dir, node, founding)
+}
+
+fn found_on(
+    store: &mut Store,
+    changes: Changes,
+    dir: &Path,
+    node: &NodeAddr,
+    founding: Founding,
+) -> Result<(), StartError> {
     let notes = hawser_sitelog::found_on_state(&dir.join(LOG_DIR), &member(node.clone()), founding)?;
     let notes: Vec<_> = notes.into_iter().map(|(key, note)| (key, Some(note))).collect();
-    let written = store.commit(txn.into_changes(), &notes).and_then(|()| store.sync());
+    let written = store.commit(changes, &notes).and_then(|()| store.sync());
     Ok(written.map_err(|error| OpenError::Io(dir.join(ROWS_DIR), error))?)
 }

@@ -18,7 +18,7 @@ use crate::bytes::Keeper;
 use crate::changes::Published;
 use crate::machine::Machine;
 use crate::order::Order;
-use crate::poison::Jury;
+use crate::poison::Neighbours;
 use crate::{Shared, Site, log_thread, or_wait};
 
 /// Where a data directory has the metadata.
@@ -65,6 +65,9 @@ pub enum StartError {
     /// The file bytes cannot be opened.
     #[error(transparent)]
     Content(#[from] hawser_content::Error),
+    /// The metadata is a later release's.
+    #[error(transparent)]
+    Level(#[from] crate::UnknownLevel),
 }
 
 impl StartError {
@@ -96,8 +99,8 @@ impl Site {
         let (dir, remote) = (config.dir.clone(), config.remote);
         let (store, damage, content) = crate::bytes::blocking(move || open_stores(&dir, remote)).await?;
 
-        let published = Arc::new(Published::new());
-        let jury = Arc::new(Jury::new(config.dir.clone()));
+        let published = Arc::new(Published::new(&config.dir));
+        let neighbours = Arc::new(Neighbours::new(config.dir.clone()));
         net.advertise(&config.address);
         let me = member(NodeAddr { id: net.node(), address: config.address });
         let seeds = config.seeds.into_iter().map(member).collect();
@@ -105,7 +108,7 @@ impl Site {
         let store = store.with_ballast(ballast.clone());
         let log_config =
             sitelog::Config { ballast, ..sitelog::Config::new(config.dir.join(LOG_DIR), me, seeds) };
-        let machine = Machine::new(store, content.clone(), published.clone(), jury.clone());
+        let machine = Machine::new(store, content.clone(), published.clone(), neighbours.clone());
         let opened = log_thread::open(log_config, machine, Calls(net.clone()), &net).await;
         let log = opened.map_err(|error| match damage {
             Some(damage) => StartError::BeyondRepair(damage, error),
@@ -121,8 +124,9 @@ impl Site {
             usher: Default::default(),
             leases: Default::default(),
             keeper: Keeper::new(content),
-            jury,
+            neighbours,
             waiting: Arc::default(),
+            census: Default::default(),
             long_calls: Default::default(),
             opened: Default::default(),
             stopwatch: crate::stopwatch::Stopwatch::new(),
@@ -134,7 +138,7 @@ impl Site {
         }));
         site.serve_log();
         site.serve_leases();
-        site.serve_testimony();
+        site.serve_trials();
         site.serve_bytes();
         site.spawn(site.clone().tend_reserve());
         site.spawn(site.clone().arrive(config.genesis, config.site, config.tenure));
@@ -165,9 +169,10 @@ impl Site {
         self.0.ready.send_replace(true);
         self.spawn(self.clone().keep_lease());
         self.spawn(self.clone().follow_trust());
+        self.spawn(self.clone().follow_quotas());
+        self.spawn(self.clone().count_ahead());
         self.spawn(self.clone().report_stopwatch());
         self.spawn(self.clone().keep_bytes());
-        self.spawn(self.clone().confirm_poison());
         self.spawn(self.clone().compare_digests());
         self.do_duties().await;
     }
@@ -212,6 +217,10 @@ fn open_stores(
         }
         Err(error) => return Err(error.into()),
     };
+    let level = hawser_tree::level(store.snapshot());
+    if level > hawser_model::Release::THIS.highest {
+        return Err(crate::UnknownLevel(level).into());
+    }
     Ok((store, damage, hawser_content::Store::open_with(&dir.join(CONTENT_DIR), Default::default(), remote)?))
 }
 

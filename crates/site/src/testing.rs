@@ -44,6 +44,8 @@ impl Group {
             names: NameRules::default(),
             primary: credentials.member(Vec::new()),
             root_owner: (0, 0),
+            tag_format: None,
+            level: hawser_model::Release::THIS.highest,
         });
         let [a, b, c] = [(); 3].map(|()| rand::random_range(1..255u8));
         let dir = tempfile::tempdir().expect("a temporary directory");

@@ -1,12 +1,24 @@
 //! Reading the site's metadata.
 
-use hawser_model::Tenure;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use hawser_model::{Name, Tenure};
 use hawser_store::Snapshot;
 use hawser_tree::storage::{Rows, Scan, Table, load};
-use hawser_tree::{CallError, Ino};
+use hawser_tree::{CallError, Ino, Item};
+use parking_lot::Mutex;
 
 use crate::Position;
 use crate::order::Row;
+
+/// Enough for the paths and files of the system calls that are under way.
+const KEPT_ITEMS: usize = 128;
+const KEPT_XATTR_BYTES: usize = 4096;
+
+/// By inode, or by directory and name.
+type Items = HashMap<(Ino, Option<Name>), Result<Item, CallError>>;
+type PathOf = (Ino, Vec<Name>);
 
 /// The site's metadata at one position of its log. Cheap to clone; do not keep one for minutes,
 /// since the store cannot free what it still shows.
@@ -14,9 +26,57 @@ use crate::order::Row;
 pub struct View {
     pub(crate) rows: Snapshot,
     pub(crate) position: Position,
+    /// One system call asks about the same file many times, and decoding it costs more than the rest of a request.
+    items: Arc<Mutex<Items>>,
+    last_path: Arc<Mutex<Option<PathOf>>>,
 }
 
 impl View {
+    pub(crate) fn new(rows: Snapshot, position: Position) -> Self {
+        Self { rows, position, items: Arc::default(), last_path: Arc::default() }
+    }
+
+    /// [`hawser_tree::View::stat`], which is cheap to repeat.
+    pub fn stat(&self, ino: Ino) -> Result<Item, CallError> {
+        self.kept((ino, None), || self.tree().stat(ino))
+    }
+
+    /// Likewise [`hawser_tree::View::lookup`].
+    pub fn lookup(&self, dir: Ino, name: &Name) -> Result<Item, CallError> {
+        self.kept((dir, Some(name.clone())), || self.tree().lookup(dir, name))
+    }
+
+    /// Likewise [`hawser_tree::View::path`].
+    pub fn path(&self, ino: Ino) -> Option<Vec<Name>> {
+        if let Some((_, path)) = self.last_path.lock().as_ref().filter(|(of, _)| *of == ino) {
+            return Some(path.clone());
+        }
+        self.tree().path(ino).inspect(|path| *self.last_path.lock() = Some((ino, path.clone())))
+    }
+
+    fn kept(
+        &self,
+        key: (Ino, Option<Name>),
+        find: impl FnOnce() -> Result<Item, CallError>,
+    ) -> Result<Item, CallError> {
+        if let Some(found) = self.items.lock().get(&key) {
+            return found.clone();
+        }
+        let found = find();
+        if !found.as_ref().is_ok_and(|item| item.attrs.xattr_bytes() > KEPT_XATTR_BYTES) {
+            let mut items = self.items.lock();
+            if items.len() >= KEPT_ITEMS {
+                items.clear();
+            }
+            // The kernel's next question is about what it has found.
+            if let (Some(_), Ok(item)) = (&key.1, &found) {
+                items.insert((item.ino, None), found.clone());
+            }
+            items.insert(key, found.clone());
+        }
+        found
+    }
+
     /// Orders views: one with a later position includes all that this does.
     pub fn position(&self) -> Position {
         self.position
@@ -25,6 +85,11 @@ impl View {
     /// Random, and new whenever the site as a whole may have forgotten something: a restore looks like any restart.
     pub fn cold_start(&self) -> u64 {
         load(self, Table::Host, Row::ColdStart.key()).unwrap_or_default()
+    }
+
+    /// All rows, in pieces.
+    pub fn export(&self) -> hawser_store::Export {
+        self.rows.export()
     }
 
     /// What the site shows.

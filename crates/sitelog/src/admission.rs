@@ -69,6 +69,9 @@ pub(crate) struct Report {
     /// See [`crate::trust`].
     #[serde(with = "Added::<4501>")]
     pub trusts_disk: bool,
+    /// See [`crate::upgrade`].
+    #[serde(with = "Added::<4505>")]
+    pub upgraded_at: Option<u64>,
 }
 
 impl Report {
@@ -92,6 +95,7 @@ impl Report {
             fitness: Fitness::default(),
             delay: Duration::ZERO,
             trusts_disk: false,
+            upgraded_at: None,
         }
     }
 

@@ -1,71 +1,34 @@
-//! Applies committed entries to the user's state machine: each batch once, and eras in their places.
+//! Applies committed entries to the user's state machine.
+//!
+//! **The machine never stands in the middle of an outcome.** If entries 11 and 12 are parts of the one that 13 ends, it counts as
+//! being at 10 until 13 has come. So no snapshot or purge divides them, and a restart reads all three again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
+use std::mem::take;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
-use hawser_model::{Added, Founding, codec};
+use hawser_model::{Founding, codec};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder, Snapshot, SnapshotMeta, alias};
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::delay::Delay;
 use crate::history::{History, Point};
-use crate::laggards::Laggards;
-use crate::machine::{Era, Index, Notes, Pieces, StateMachine};
-use crate::submit::{Handling, LANES};
+use crate::machine::{Executor, Index, Logged, Pieces, StateMachine, Work};
+use crate::state::{HISTORY, MEMBERS, Members, POSITION, Sessions, State, Turn, decode};
+use crate::submit::Handling;
 use crate::types::{
-    Batch, Entry, LeaderId, LogId, Membership, Roster, Types, entry_bytes, founding_of, handling,
+    Batch, Entry, LogId, Payload, Roster, Tag, Types, entry_bytes, founding_of, handling, has_commands,
 };
 
-/// The keys of three notes. Every other holds sessions, under its node's id.
-const POSITION: u64 = u64::MAX;
-const MEMBERS: u64 = u64::MAX - 1;
-const HISTORY: u64 = u64::MAX - 2;
-
 /// A commit takes no more entries once it is this large, so that a backlog is shown as it is applied.
-const COMMIT_BYTES: usize = 256 << 10;
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Position {
-    applied: Option<LogId>,
-    /// Whose era it is.
-    leader: Option<LeaderId>,
-    /// The index at which the last cold era began.
-    cold_at: Option<u64>,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Members {
-    pub roster: Roster,
-    /// Former members, which must not come back: eight bytes for each node that the site ever lost.
-    pub removed: BTreeSet<u64>,
-    /// How often the site has gone from one voter to more.
-    growths: u64,
-    /// The nodes that came through a recovery, and have had no vote since.
-    #[serde(with = "Added::<4502>")]
-    pub survivors: BTreeSet<u64>,
-}
-
-/// A node's last batch in one lane. It has one in flight at most, so this is all that must be remembered. The
-/// replies are here because the node may learn of its batch only from a snapshot.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Session {
-    pub run: u64,
-    pub serial: u64,
-    pub index: Index,
-    pub replies: Vec<Bytes>,
-}
-
-/// One for each lane in which the node has submitted anything.
-pub(crate) type Sessions = [Option<Arc<Session>>; LANES];
+/// Most rows of a save are written over within a second, and so many entries span that even at peak.
+const COMMIT_BYTES: usize = 4 << 20;
 
 /// What this node has applied.
 #[derive(Clone, Default)]
@@ -76,6 +39,7 @@ pub(crate) struct Progress {
     pub members: Arc<Members>,
     /// This node's own.
     pub sessions: Sessions,
+    pub upgraded_at: Option<u64>,
     history: Arc<History>,
 }
 
@@ -95,61 +59,12 @@ impl Progress {
     }
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct State {
-    position: Position,
-    members: Arc<Members>,
-    sessions: BTreeMap<u64, Sessions>,
-    history: Arc<History>,
-}
-
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    codec::decode(bytes).map_err(io::Error::other)
-}
-
-impl State {
-    fn from_notes(notes: Notes) -> io::Result<Self> {
-        let mut state = Self::default();
-        for (key, note) in notes {
-            match key {
-                POSITION => state.position = decode(&note)?,
-                MEMBERS => state.members = decode(&note)?,
-                HISTORY => state.history = decode(&note)?,
-                node => drop(state.sessions.insert(node, decode(&note)?)),
-            }
-        }
-        Ok(state)
-    }
-
-    fn keys(&self) -> BTreeSet<u64> {
-        self.sessions.keys().copied().chain([POSITION, MEMBERS, HISTORY]).collect()
-    }
-
-    fn note(&self, key: u64) -> Option<Bytes> {
-        Some(Bytes::from(match key {
-            POSITION => codec::encode(&self.position),
-            MEMBERS => codec::encode(&self.members),
-            HISTORY => codec::encode(&self.history),
-            node => codec::encode(self.sessions.get(&node)?),
-        }))
-    }
-}
-
-/// The notes of a machine that has applied only the entry that founds its site.
-pub(crate) fn notes_after_founding(Entry { log_id, payload }: Entry) -> Notes {
-    let EntryPayload::Membership(membership) = payload else {
-        unreachable!("a site begins with its members")
-    };
-    let members = Members { roster: Roster::new(Some(log_id), membership), ..Members::default() };
-    let position = Position { applied: Some(log_id), ..Position::default() };
-    let state = State { position, members: Arc::new(members), ..State::default() };
-    state.keys().into_iter().filter_map(|key| Some((key, state.note(key)?))).collect()
-}
-
 struct Applier {
     me: u64,
     machine: Box<dyn StateMachine>,
     state: State,
+    /// The entries after the last that is applied, which begin an outcome.
+    parts: Vec<Bytes>,
     /// Between an error and the next `open`, `state` may be ahead of the machine.
     failed: bool,
     /// The furthest that it has been in this run.
@@ -159,26 +74,47 @@ struct Applier {
 }
 
 impl Applier {
-    fn apply(&mut self, entries: Vec<Entry>) -> io::Result<()> {
-        let mut changed = BTreeSet::from([POSITION]);
+    /// Makes one commit. Only the first entry may have commands.
+    fn apply(&mut self, entries: &[Entry]) -> io::Result<()> {
+        let mut changed = BTreeSet::new();
         let (history, cold_at) = (self.state.history.clone(), self.state.position.cold_at);
-        for Entry { log_id, payload } in entries {
-            let leader = log_id.leader_id;
+        for &Entry { log_id, ref payload } in entries {
+            // Rows must never go back, even if a Raft that was stopped has left work behind.
+            if log_id.index < self.state.position.applied.next_index() + self.parts.len() as u64 {
+                continue;
+            }
+            let (leader, mut parts) = (log_id.leader_id, take(&mut self.parts));
             if self.state.position.applied.is_none_or(|applied| applied.leader_id != leader) {
                 Arc::make_mut(&mut self.state.history).mix(log_id.index, &[leader.term, leader.node_id]);
             }
             match payload {
                 EntryPayload::Blank => {}
-                EntryPayload::Normal(batch) => {
+                EntryPayload::Normal(Payload::Part(part)) => {
+                    parts.push(part.clone());
+                    self.parts = parts;
+                    continue;
+                }
+                EntryPayload::Normal(Payload::Executed(it)) => {
+                    let outcome =
+                        it.outcome(parts).ok_or_else(|| io::Error::other("an outcome lacks a part"))?;
+                    let replies = self.machine.apply(&outcome)?;
+                    self.state.record(log_id, &it.tag, it.era, replies);
+                    changed.insert(it.tag.node);
+                }
+                EntryPayload::Normal(Payload::Commands(batch)) => {
+                    self.execute(log_id, batch.clone())?;
                     changed.insert(batch.node);
-                    self.execute(log_id, batch)?;
                 }
                 EntryPayload::Membership(membership) => {
                     changed.extend(self.state.keys());
-                    self.change_members(log_id, membership);
+                    self.state.change_members(log_id, membership.clone());
                 }
             }
             self.state.position.applied = Some(log_id);
+            changed.insert(POSITION);
+        }
+        if changed.is_empty() {
+            return Ok(());
         }
         changed.extend((!Arc::ptr_eq(&history, &self.state.history)).then_some(HISTORY));
         self.commit(&changed)?;
@@ -186,39 +122,23 @@ impl Applier {
         if self.state.position.cold_at != cold_at { self.machine.sync() } else { Ok(()) }
     }
 
+    /// Every node executes the commands that an earlier release has left. See [`crate::upgrade`].
     fn execute(&mut self, log_id: LogId, batch: Batch) -> io::Result<()> {
-        let State { position, members, sessions, history } = &mut self.state;
-        if members.roster.get_node(&batch.node).is_none() {
-            return Ok(());
+        let Batch { node, run, serial, handling, commands, nonce, elapsed_ms, cold_from } = batch;
+        let tag = Tag { node, run, serial, awaited: 0, handling };
+        self.state.position.upgraded_at.get_or_insert(log_id.index);
+        if self.state.turn_of(&tag) == Turn::Now {
+            let era = self.state.era_before(log_id.leader_id, cold_from, nonce);
+            let outcome =
+                self.executor().execute(&Work { index: Index(log_id.index), era, elapsed_ms, commands })?;
+            let replies = self.machine.apply(&outcome)?;
+            self.state.record(log_id, &tag, era, replies);
         }
-        let session = &mut sessions.entry(batch.node).or_default()[batch.handling.lane()];
-        if session.as_ref().is_some_and(|session| batch.serial <= session.serial) {
-            return Ok(());
-        }
-        let index = Index(log_id.index);
-        let cold = batch.cold_from > position.cold_at;
-        if cold || position.leader != Some(log_id.leader_id) {
-            self.machine.begin(index, Era { nonce: batch.nonce, cold })?;
-            Arc::make_mut(history).mix(log_id.index, &[batch.nonce]);
-            position.leader = Some(log_id.leader_id);
-            position.cold_at = if cold { Some(log_id.index) } else { position.cold_at };
-        }
-        let replies = self.machine.execute(index, batch.elapsed_ms, &batch.commands)?;
-        *session = Some(Arc::new(Session { run: batch.run, serial: batch.serial, index, replies }));
         Ok(())
     }
 
-    fn change_members(&mut self, log_id: LogId, membership: Membership) {
-        let Members { roster, removed, growths, survivors } = Arc::make_mut(&mut self.state.members);
-        *growths += u64::from(roster.voter_ids().count() == 1 && membership.voter_ids().count() > 1);
-        if roster.log_id().is_some_and(|id| founding_of(id.leader_id) < founding_of(log_id.leader_id)) {
-            survivors.extend(membership.nodes().map(|(id, _)| *id));
-        }
-        survivors
-            .retain(|&id| membership.get_node(&id).is_some() && membership.voter_ids().all(|it| it != id));
-        removed.extend(roster.nodes().map(|(id, _)| *id).filter(|id| membership.get_node(id).is_none()));
-        self.state.sessions.retain(|id, _| membership.get_node(id).is_some());
-        *roster = Roster::new(Some(log_id), membership);
+    fn executor(&mut self) -> Box<dyn Executor> {
+        self.machine.executor(self.index())
     }
 
     fn commit(&mut self, changed: &BTreeSet<u64>) -> io::Result<()> {
@@ -243,6 +163,7 @@ impl Applier {
             behind: self.index() < self.reached,
             members: self.state.members.clone(),
             sessions: self.state.sessions.get(&self.me).cloned().unwrap_or_default(),
+            upgraded_at: self.state.position.upgraded_at,
             history: self.state.history.clone(),
         });
         self.index.send_replace(self.index());
@@ -261,6 +182,7 @@ impl Applier {
 
     fn install(&mut self, mut pieces: Pieces) -> io::Result<()> {
         self.state = decode(&pieces.next().transpose()?.unwrap_or_default())?;
+        self.parts.clear();
         // The log that this replaces may have been this node's only durable copy of something.
         self.machine.finish_sync()()?;
         self.machine.clear()?;
@@ -277,7 +199,6 @@ pub(crate) struct Machine {
     pub progress: watch::Receiver<Progress>,
     pub index: watch::Receiver<Index>,
     pub delay: Arc<Delay>,
-    pub laggards: Arc<Mutex<Laggards>>,
 }
 
 impl Machine {
@@ -288,6 +209,7 @@ impl Machine {
             me,
             machine,
             state: State::default(),
+            parts: Vec::new(),
             failed: true,
             reached: Index(0),
             progress,
@@ -298,7 +220,6 @@ impl Machine {
             progress: progress_watch,
             index: index_watch,
             delay: Arc::default(),
-            laggards: Arc::default(),
         }
     }
 
@@ -336,6 +257,7 @@ impl Machine {
         self.blocking(|applier| {
             let applier = applier.as_mut().ok_or_else(|| io::Error::other("the state machine is closed"))?;
             applier.state = State::from_notes(applier.machine.open()?)?;
+            applier.parts.clear();
             applier.failed = false;
             applier.publish();
             Ok(())
@@ -361,18 +283,20 @@ impl Machine {
     }
 
     pub async fn apply_entries(&self, entries: Vec<Entry>) -> io::Result<()> {
-        let laggards = self.laggards.clone();
         self.with(move |applier| {
-            let began = Instant::now();
-            applier.apply(entries).inspect(|()| laggards.lock().note_work(Instant::now(), began.elapsed()))
+            entries.chunk_by(|_, next| !has_commands(next)).try_for_each(|it| applier.apply(it))
         })
         .await
     }
 
+    /// A copy of what has been applied, for the leader to go ahead with.
+    pub async fn fork(&self) -> io::Result<(State, Box<dyn Executor>)> {
+        self.with(|applier| Ok((applier.state.clone(), applier.executor()))).await
+    }
+
     /// See [`StateMachine::recall`].
-    pub async fn recall(&self, commands: Vec<Bytes>) -> io::Result<()> {
-        self.with(move |applier| commands.iter().try_for_each(|command| applier.machine.recall(command)))
-            .await
+    pub async fn recall(&self, logged: Vec<Logged>) -> io::Result<()> {
+        self.with(move |applier| logged.iter().try_for_each(|logged| applier.machine.recall(logged))).await
     }
 
     /// Makes all that has been applied durable, so that the log may drop it.
@@ -387,6 +311,11 @@ impl Machine {
         self.with(|applier| Ok(applier.machine.can_sync())).await.unwrap_or(true)
     }
 
+    /// See [`StateMachine::is_astray`].
+    pub async fn is_astray(&self) -> io::Result<bool> {
+        self.with(|applier| Ok(applier.machine.is_astray())).await
+    }
+
     /// See [`StateMachine::checkpoint`].
     pub async fn checkpoint(&self) -> io::Result<()> {
         let chore = self.with(|applier| Ok(applier.machine.checkpoint())).await?;
@@ -394,9 +323,14 @@ impl Machine {
     }
 
     /// Raft may purge whatever a snapshot covers.
-    async fn synced_snapshot(&self) -> io::Result<alias::SnapshotOf<Types, Pieces>> {
+    pub async fn synced_snapshot(&self) -> io::Result<alias::SnapshotOf<Types, Pieces>> {
         let snapshot = self.with(Applier::snapshot).await?;
         self.sync().await.map(|()| snapshot)
+    }
+
+    /// Replaces all that has been applied by a snapshot.
+    pub async fn install(&self, pieces: Pieces) -> io::Result<()> {
+        self.with(|applier| applier.install(pieces)).await
     }
 
     /// Syncs the user's machine, and drops it.
@@ -455,7 +389,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn install_snapshot(&mut self, _: &alias::SnapshotMetaOf<Types>, pieces: Pieces) -> io::Result<()> {
-        self.with(|applier| applier.install(pieces)).await
+        self.install(pieces).await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<alias::SnapshotOf<Types, Pieces>>> {

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 /// While the site stalls, so do its programs. No one gap between batches counts for more than this against them.
 const LONGEST_GAP: Duration = Duration::from_millis(250);
 
-/// Less than this is left for a later batch, since passing time is work for every node.
+/// Less than this is left for a later batch, since passing time is work.
 const LEAST_STEP: Duration = Duration::from_millis(5);
 
 /// How far this node has counted.

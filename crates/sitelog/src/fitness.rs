@@ -104,13 +104,16 @@ pub(crate) async fn watch(node: &Node, raft: &Raft) -> Infallible {
 }
 
 /// Keeps the pace true while a node is being judged by it. An idle disk would pass for a quick one.
+///
+/// A batch that takes long to execute is not held against the leader, since it would on any node. But the disk may be the cause, so that is tried.
 pub(crate) async fn try_disk(node: &Node) -> Infallible {
     let mut earlier = Duration::ZERO;
     loop {
         tokio::time::sleep(TRY_DISK_EVERY).await;
         let delays = node.link.peers.lock().reports().into_values().map(|report| report.delay);
         let longest = delays.filter(|delay| *delay < TRY_DISK_UNTIL).max().unwrap_or_default();
-        if longest > earlier.max(TRY_DISK_EVERY) && node.delay() < TRY_DISK_EVERY {
+        let is_in_doubt = longest > earlier.max(TRY_DISK_EVERY) || node.executing.so_far() > TRY_DISK_EVERY;
+        if is_in_doubt && node.delay() < TRY_DISK_EVERY {
             node.store.mark_end().await.ok();
         }
         earlier = longest;

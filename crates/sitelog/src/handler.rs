@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures_util::FutureExt;
 use hawser_model::Founding;
 use openraft::raft::{AppendError, VoteRequest};
 use openraft::{LogIdOptionExt, ReadPolicy, Snapshot};
@@ -11,7 +12,6 @@ use crate::admission::{Report, Standing};
 use crate::machine::Index;
 use crate::node::Node;
 use crate::snapshot::Spool;
-use crate::submit::Handling;
 use crate::types::Types;
 use crate::wire::{Probe, Request, Response, SnapshotPart};
 
@@ -74,6 +74,9 @@ impl Node {
             Request::Snapshot { transfer, part, .. } => {
                 tokio::spawn(self.clone().receive_snapshot(transfer, part)).await.ok()?
             }
+            Request::Borrow { transfer, offset, covers } => {
+                tokio::spawn(self.clone().lend(from, transfer, offset, covers)).await.ok()?
+            }
             Request::Recover(plan) => Some(match self.carry_on(plan).await {
                 Ok(()) => Response::Done,
                 Err(error) => Response::NotRecovered(error),
@@ -86,27 +89,15 @@ impl Node {
     pub async fn lead(self: &Arc<Self>, from: u64, request: Request) -> Option<Response> {
         let raft = self.raft()?;
         match request {
-            Request::Propose(mut batch) if batch.node == from => {
-                batch.nonce = rand::random();
-                batch.cold_from = batch.cold_from.max(self.link.peers.lock().cold_from);
-                // A power cut must not leave a node that has no vote, and so is not asked, ahead of those that have.
-                if batch.handling == Handling::Unsynced
-                    && self.roster().membership().non_write_voter_ids().next().is_some()
-                {
-                    batch.handling = Handling::Ordinary;
-                }
-                // What falls due may be sent to other sites, so it must not be forgotten.
-                let is_synced = batch.handling != Handling::Unsynced;
-                batch.elapsed_ms = if is_synced { self.clock.lock().take_elapsed_ms() } else { 0 };
-                self.link
-                    .wait_for_disks(self.id(), raft.client_write(batch))
-                    .await?
-                    .ok()
-                    .map(|_| Response::Done)
+            Request::Propose(proposal) if proposal.tag.node == from => {
+                let (done, logged) = tokio::sync::oneshot::channel();
+                self.proposals.try_send((proposal, done)).ok()?;
+                self.link.wait_for_disks(self.id(), logged).await?.ok().map(|()| Response::Done)
             }
             // A majority confirms the leadership anew. No lease is involved, so no clock or pause matters.
             Request::ReadIndex => {
-                let (read, _) = raft.get_read_log_id(ReadPolicy::ReadIndex).await.ok()?;
+                // Unboxed, it nests its callers' futures deeper than the compiler allows.
+                let (read, _) = raft.get_read_log_id(ReadPolicy::ReadIndex).boxed().await.ok()?;
                 Some(Response::ReadIndex(Index(read.index())))
             }
             Request::Change(change) => tokio::spawn(self.clone().change(raft, from, change)).await.ok()?,
@@ -153,6 +144,13 @@ impl Node {
         Some(Response::Voted { response, ticket: ticket.number, cold_from: self.link.peers.lock().cold_from })
     }
 
+    /// Comes before a snapshot is installed. This node may have been one of those entries' majority, and that has only rows.
+    pub async fn recall_unapplied(&self) -> std::io::Result<()> {
+        let next = self.machine.progress.borrow().applied.next_index();
+        let unapplied = self.store.log().logged(next..);
+        self.machine.recall(unapplied).await
+    }
+
     async fn receive_snapshot(self: Arc<Self>, id: u64, part: SnapshotPart) -> Option<Response> {
         let raft = self.raft()?;
         let mut spool = self.spool.clone().lock_owned().await;
@@ -166,10 +164,7 @@ impl Node {
             }
             SnapshotPart::Install { bytes, vote, meta } => {
                 if let Some(snapshot) = spool.take(id, bytes) {
-                    // This node may have been one of their majority, and the snapshot has only rows.
-                    let next = self.machine.progress.borrow().applied.next_index();
-                    let unapplied = self.store.log().commands(next..);
-                    self.machine.recall(unapplied).await.ok()?;
+                    self.recall_unapplied().await.ok()?;
                     let response =
                         raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()?;
                     *spool = Spool::Installed { transfer: id, follows: response.vote };

@@ -23,7 +23,7 @@ pub struct Index(pub u64);
 ///
 /// Whatever disks are brought back, an era is never continued in two different ways. So names that
 /// are counted within an era are never given out twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Era {
     /// Random, and the same on every node.
     pub nonce: u64,
@@ -32,7 +32,36 @@ pub struct Era {
     pub cold: bool,
 }
 
-/// Deterministic state that every node keeps, and that need not sync what it writes.
+/// A batch, as it is executed.
+pub struct Work {
+    /// Where in the log its outcome is to begin.
+    pub index: Index,
+    /// The era that begins with it.
+    pub era: Option<Era>,
+    /// What passes before the commands, by the leader's monotonic clock. Time passes only with batches, so whoever waits
+    /// for it must submit something now and then.
+    pub elapsed_ms: u64,
+    /// In order.
+    pub commands: Vec<Bytes>,
+}
+
+/// Works out what commands do, ahead of the machine that it came from. It must store and show nothing, since it may be
+/// dropped at any time, and its last outcomes with it.
+pub trait Executor: Send + 'static {
+    /// Executes a batch on top of all earlier ones, on a thread that may block. Returns the outcome for [`StateMachine::apply`].
+    /// An error counts as the machine's.
+    fn execute(&mut self, work: &Work) -> io::Result<Bytes>;
+}
+
+/// Something that the log holds for the machine.
+pub enum Logged {
+    /// From an [`Executor`].
+    Outcome(Bytes),
+    /// From a release that logged commands.
+    Command(Bytes),
+}
+
+/// State that every node keeps, and that need not sync what it writes.
 ///
 /// Calls come one at a time, on a thread that may block. After any error the log calls
 /// [`open`](Self::open) until it succeeds, and carries on from the notes that it returns.
@@ -40,22 +69,24 @@ pub trait StateMachine: Send + 'static {
     /// Drops uncommitted work, and returns the stored notes: none if the machine is new.
     fn open(&mut self) -> io::Result<Notes>;
 
-    /// Comes before the first command of each era, and counts as a command.
-    fn begin(&mut self, index: Index, era: Era) -> io::Result<()>;
+    /// Whether it has failed because its rows differ from the other nodes'. The log then replaces them by the leader's.
+    fn is_astray(&self) -> bool {
+        false
+    }
 
-    /// At start, shows the machine each command in the log that its notes already cover, in case a
+    /// An executor that begins with the last commit, which was at `index`.
+    fn executor(&mut self, index: Index) -> Box<dyn Executor>;
+
+    /// At start, shows the machine all in the log that its notes already cover, in case a
     /// crash kept the notes and lost what only [`finish_sync`](Self::finish_sync) makes durable.
-    /// Before a snapshot is installed, shows it those that it will now never execute.
-    fn recall(&mut self, _command: &[u8]) -> io::Result<()> {
+    /// Before a snapshot is installed, shows it what it will now never apply.
+    fn recall(&mut self, _logged: &Logged) -> io::Result<()> {
         Ok(())
     }
 
-    /// Executes a batch on top of all earlier ones, and returns a reply for each command. Those are kept in a
-    /// note until the submitting node submits again.
-    ///
-    /// Before the commands, `elapsed_ms` pass, by the leader's monotonic clock. Time passes only with
-    /// batches, so whoever waits for it must submit something now and then.
-    fn execute(&mut self, index: Index, elapsed_ms: u64, commands: &[Bytes]) -> io::Result<Vec<Bytes>>;
+    /// Takes in an outcome, on top of just those that its executor had worked on. Returns a reply for each command. Those are
+    /// kept in a note until the submitting node has them.
+    fn apply(&mut self, outcome: &[u8]) -> io::Result<Vec<Bytes>>;
 
     /// Atomically writes everything since the last commit together with `notes`, where `None`
     /// deletes a note, and shows it to readers.
@@ -74,7 +105,7 @@ pub trait StateMachine: Send + 'static {
         Box::new(|| Ok(()))
     }
 
-    /// Work that should get the commits so far to the disk, so that a power cut leaves little to execute
+    /// Work that should get the commits so far to the disk, so that a power cut leaves little to apply
     /// again. It must not hold up further commands. Nothing relies on its success, and a failure leads to a sync.
     fn checkpoint(&mut self) -> Chore {
         Box::new(|| Ok(()))

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use hawser_model::NodeId;
@@ -13,11 +13,14 @@ use tokio::sync::{mpsc, watch};
 use crate::admission::{Report, Standing};
 use crate::applier::Machine;
 use crate::clock::Clock;
+use crate::delay::Delay;
 use crate::error::Stopped;
 use crate::group::{Group, Member};
 use crate::handler::Ticket;
 use crate::link::Link;
+use crate::loan::Loan;
 use crate::recovery::Order;
+use crate::sequencer::Proposed;
 use crate::sitelog::Config;
 use crate::snapshot::Spool;
 use crate::store::Store;
@@ -56,12 +59,18 @@ pub(crate) struct Node {
     pub promotions: Arc<()>,
     /// Set by [`SiteLog::note_disk_wait`](crate::SiteLog::note_disk_wait).
     pub owner_waited: Mutex<Duration>,
+    /// Set by [`SiteLog::note_snapshot_cost`](crate::SiteLog::note_snapshot_cost).
+    pub snapshot_cost: AtomicU64,
     pub group: watch::Sender<Group>,
     pub stopped: watch::Sender<Option<Stopped>>,
 
     pub ticket: tokio::sync::RwLock<Ticket>,
+    pub proposals: mpsc::Sender<Proposed>,
+    /// Times the batches that this node executes.
+    pub executing: Arc<Delay>,
     pub clock: parking_lot::Mutex<Clock>,
     pub spool: Arc<tokio::sync::Mutex<Spool>>,
+    pub loan: tokio::sync::Mutex<Option<Loan>>,
     /// Held by the leader for the length of a change of membership.
     pub changing: tokio::sync::Mutex<()>,
     pub recoveries: mpsc::Sender<Order>,
@@ -137,6 +146,7 @@ impl Node {
             kin,
             fitness,
             delay,
+            upgraded_at: progress.upgraded_at,
             trusts_disk: self.is_marked.load(Ordering::Relaxed),
         }
     }

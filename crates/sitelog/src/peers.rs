@@ -133,6 +133,13 @@ impl Peers {
         reports
     }
 
+    /// Whether each node that is not down has been alive after `time`. An answer to an earlier question may outlive its sender.
+    pub fn all_have_reported_since(&self, time: Instant) -> bool {
+        self.reports()
+            .keys()
+            .all(|id| self.peers[id].report.as_ref().is_some_and(|(_, asked)| time <= *asked))
+    }
+
     pub fn note_ticket(&mut self, id: u64, ticket: u64) {
         self.peers.entry(id).or_default().ticket = ticket;
     }
@@ -144,5 +151,21 @@ impl Peers {
             self.campaign = Some((vote, self.peers.iter().map(|(&id, peer)| (id, peer.ticket)).collect()));
         }
         self.campaign.as_ref().filter(|(latest, _)| *latest == vote)?.1.get(&voter).copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_answer_does_not_show_that_its_sender_still_lives() {
+        let (mut peers, before) = (Peers::default(), Instant::now());
+        let began = before + Duration::from_millis(1);
+        for (asked, lives) in [(before, false), (began, true)] {
+            peers.note_report(1, Report::blank(0), false, asked);
+            peers.note_answer(1);
+            assert_eq!(peers.all_have_reported_since(began), lives);
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! The handle through which a node uses its site's log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
 use crate::admission::Standing;
-use crate::applier::{Machine, Progress, notes_after_founding};
+use crate::applier::{Machine, Progress};
 use crate::clock::Clock;
 use crate::error::{OpenError, RecoverError, RemoveError, Stopped, SubmitError};
 use crate::group::{Group, Member};
@@ -26,12 +26,13 @@ use crate::membership::{self, is_voter};
 use crate::node::{Node, member};
 use crate::peers::DOWN_AFTER;
 use crate::recovery::RecoveryPlan;
+use crate::state::notes_after_founding;
 use crate::store::Store;
 use crate::submit::{self, Applied, Handling, LANES, Submission};
 use crate::types::{Entry, LeaderId, Vote, first_term, membership_entry};
 use crate::wal::{self, Files, Found, Log, Record, Writer};
 use crate::wire::{Change, Request, Response};
-use crate::{MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, barrier, outdated, supervisor, trust, upkeep};
+use crate::{MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, barrier, outdated, sequencer, supervisor, trust, upkeep};
 
 /// How long a leader that is shutting down waits for its successor.
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
@@ -82,6 +83,26 @@ pub fn found_as(dir: &Path, me: &Member, founding: Founding) -> Result<(), OpenE
 /// state does not take the log for the whole story.
 pub fn found_on_state(dir: &Path, me: &Member, founding: Founding) -> Result<Notes, OpenError> {
     let (vote, entry) = first_entry(dir, me, founding)?;
+    begin_after(dir, vote, entry)
+}
+
+/// Like [`found_on_state`], for each node of a site whose earlier log has been left behind. Nodes with the same `index` must
+/// have the same state, and the others are sent that of the highest.
+pub fn found_together(
+    dir: &Path,
+    nodes: &[Member],
+    voters: &BTreeSet<NodeId>,
+    index: u64,
+) -> Result<Notes, OpenError> {
+    let voters = BTreeSet::from_iter(voters.iter().map(|node| node.0));
+    let leader =
+        LeaderId { term: first_term(Founding::default()), node_id: voters.first().copied().unwrap_or(0) };
+    let nodes = BTreeMap::from_iter(nodes.iter().map(|node| (node.id.0, BasicNode::new(&node.address))));
+    let membership = openraft::Membership::new(vec![voters], nodes).map_err(std::io::Error::other)?;
+    begin_after(dir, Vote::new(leader.term, leader.node_id), membership_entry(leader, index, membership))
+}
+
+fn begin_after(dir: &Path, vote: Vote, entry: Entry) -> Result<Notes, OpenError> {
     Writer::create(dir, &[Record::Vote(vote), Record::Reset(Some(entry.log_id))])?;
     Ok(notes_after_founding(entry))
 }
@@ -157,7 +178,7 @@ async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
             salvage = Some(wal::Salvage::up_to_damage(dir, applied)?);
         }
         if let Some(salvage) = salvage {
-            machine.recall(salvage.spent_commands()).await?;
+            machine.recall(salvage.spent()).await?;
             machine.sync().await?;
             salvage.replace_files(dir)?;
             found = wal::read(dir)?;
@@ -192,7 +213,7 @@ async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
         }
     };
     if let Some(applied) = progress.applied {
-        machine.recall(log.commands(..=applied.index)).await?;
+        machine.recall(log.logged(..=applied.index)).await?;
     }
     let (me, progress) = (config.me.id.0, machine.progress.clone());
     let is_only_voter = move |log: &Log| log.roster(&progress.borrow().members.roster).voter_ids().eq([me]);
@@ -212,6 +233,7 @@ impl SiteLog {
         store.writer().keep_all(is_marked);
         let outdated_by = watch::Sender::new(outdated::read(&config.dir)?);
         let (recoveries, orders) = mpsc::channel(1);
+        let (proposals, proposed) = mpsc::channel(sequencer::QUEUE_PROPOSALS);
         let run = rand::random();
         let node = Arc::new(Node {
             config,
@@ -230,11 +252,15 @@ impl SiteLog {
             serves: false.into(),
             promotions: Arc::default(),
             owner_waited: Mutex::default(),
+            snapshot_cost: 0.into(),
             group: watch::Sender::default(),
             stopped: watch::Sender::default(),
             ticket: Ticket::new().into(),
+            proposals,
+            executing: Arc::default(),
             clock: Clock::new().into(),
             spool: Arc::default(),
+            loan: tokio::sync::Mutex::default(),
             changing: tokio::sync::Mutex::default(),
             recoveries,
         });
@@ -245,7 +271,7 @@ impl SiteLog {
         let (readers, reader_queue) = mpsc::channel(barrier::QUEUE_READERS);
 
         let mut tasks = JoinSet::new();
-        tasks.spawn(supervisor::run(node.clone(), orders));
+        tasks.spawn(supervisor::run(node.clone(), orders, proposed));
         tasks.spawn(upkeep::watch_peers(node.clone()));
         tasks.spawn(upkeep::keep_checkpoints(node.clone()));
         tasks.spawn(membership::enlist(node.clone()));
@@ -310,7 +336,7 @@ impl SiteLog {
         Ok(())
     }
 
-    /// Executes `command` exactly once on every node, and returns when this one has committed it.
+    /// Has `command` take effect exactly once, and returns when this node has applied its outcome.
     ///
     /// A node's commands take effect in the order of their submission, except that any may pass a
     /// [`Handling::Background`] one, or be passed by it. One whose call is dropped takes effect in its turn, or never.
@@ -354,6 +380,11 @@ impl SiteLog {
             Ok(answer) => Ok(answer),
             Err(_) => Err(self.stopped().await),
         }
+    }
+
+    /// Says that a snapshot takes about as long as so many `bytes` of log. For a large state, more is kept for a node that is away.
+    pub fn note_snapshot_cost(&self, bytes: u64) {
+        self.node().snapshot_cost.store(bytes, Ordering::Relaxed);
     }
 
     /// How far this node has applied the log.
@@ -463,7 +494,13 @@ impl SiteLog {
 
     async fn plan(&self, after: Option<Founding>) -> Result<RecoveryPlan, RecoverError> {
         // Long enough to tell the living from the dead, however recent the start or the loss.
-        tokio::time::sleep(DOWN_AFTER + Duration::from_millis(200)).await;
+        let (began, pause) = (std::time::Instant::now(), Duration::from_millis(200));
+        tokio::time::sleep(DOWN_AFTER + pause).await;
+        while !self.node().link.peers.lock().all_have_reported_since(began)
+            && began.elapsed() < 4 * DOWN_AFTER
+        {
+            tokio::time::sleep(pause).await;
+        }
         self.node().plan_recovery(after)
     }
 

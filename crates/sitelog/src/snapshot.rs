@@ -24,7 +24,7 @@ const CHUNK_BYTES: usize = 512 << 10;
 const CHUNK_PATIENCE: Duration = Duration::from_secs(2);
 const CHUNK_TRIES: usize = 5;
 /// A spool that has not grown for this long has lost its sender.
-const ABANDONED_AFTER: Duration = Duration::from_secs(60);
+pub(crate) const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 
 /// Returns the receiver's vote once it has installed the snapshot, or refused it.
 pub(crate) async fn send(
@@ -39,7 +39,7 @@ pub(crate) async fn send(
         peers.answered_within(to.id.0, DOWN_AFTER)
     };
     let transfer = rand::random();
-    let (mut stream, mut offset) = (Framer { pieces: snapshot.snapshot, buffer: BytesMut::new() }, 0);
+    let (mut stream, mut offset) = (Framer::new(snapshot.snapshot), 0);
     loop {
         if !is_up() {
             return None;
@@ -84,14 +84,18 @@ async fn send_chunk(link: &Link, to: &Member, request: &Request) -> Option<()> {
 }
 
 /// Turns pieces into a stream of: length, hash, bytes.
-struct Framer {
+pub(crate) struct Framer {
     pieces: Pieces,
     buffer: BytesMut,
 }
 
 impl Framer {
+    pub fn new(pieces: Pieces) -> Self {
+        Self { pieces, buffer: BytesMut::new() }
+    }
+
     /// Empty at the end.
-    fn chunk(&mut self) -> io::Result<Bytes> {
+    pub fn chunk(&mut self) -> io::Result<Bytes> {
         while self.buffer.len() < CHUNK_BYTES {
             let Some(piece) = self.pieces.next().transpose()? else {
                 self.pieces = Box::new(std::iter::empty());

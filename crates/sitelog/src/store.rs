@@ -10,7 +10,7 @@ use hawser_reserve::Ballast;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 
 use crate::types::{Entry, LogId, Types, Vote, entry_bytes};
 use crate::wal::{Files, Log, Record, Writer};
@@ -22,6 +22,7 @@ const APPEND_BYTES: usize = 1 << 20;
 pub(crate) struct Store {
     log: Arc<Mutex<Log>>,
     writer: Arc<Writer>,
+    appended: Arc<Notify>,
 }
 
 impl Store {
@@ -38,7 +39,11 @@ impl Store {
             let log = log.clone();
             move || is_only_voter(&log.lock())
         });
-        Ok(Self { log, writer: Arc::new(Writer::start(dir, head, files, ballast, needs_mirror)?) })
+        Ok(Self {
+            log,
+            appended: Arc::default(),
+            writer: Arc::new(Writer::start(dir, head, files, ballast, needs_mirror)?),
+        })
     }
 
     pub fn log(&self) -> MutexGuard<'_, Log> {
@@ -47,6 +52,11 @@ impl Store {
 
     pub fn writer(&self) -> &Writer {
         &self.writer
+    }
+
+    /// Ends when Raft next adds entries, which need not be durable by then.
+    pub fn appended(&self) -> impl Future<Output = ()> {
+        self.appended.notified()
     }
 
     fn enqueue(&self, records: Vec<Record>, done: impl FnOnce() + Send + 'static) {
@@ -138,6 +148,7 @@ impl RaftLogStorage<Types> for Store {
         self.enqueue(entries.into_iter().map(Record::Append).collect(), move || {
             callback.io_completed(Ok(()))
         });
+        self.appended.notify_waiters();
         Ok(())
     }
 

@@ -1,23 +1,27 @@
 //! Gets this node's commands into the log, in order and once each.
 //!
-//! There are two lanes, so that no caller waits out a round of background work. In each, one batch is
-//! in flight at a time, and the next gathers meanwhile. It is sent again and again until this node has
-//! applied it; the applier drops the copies.
+//! There are two lanes, so that no caller waits out a round of background work. In each, a batch is sent to every leader in turn until
+//! this node has applied it, and the leader [drops the copies](crate::state). The next gathers until the leader has executed that one, and
+//! is executed while that is replicated.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Instant;
 
 use bytes::Bytes;
-use futures_util::future::join_all;
+use futures_util::future::{BoxFuture, OptionFuture, join_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::applier::{Progress, Session};
+use crate::applier::Progress;
 use crate::machine::Index;
 use crate::node::Node;
-use crate::types::{Batch, command_bytes};
+use crate::state::Session;
+use crate::types::{Proposal, Tag, command_bytes};
 use crate::wire::Request;
+
+/// How many batches a lane may have in flight.
+const WINDOW: usize = 2;
 
 /// A batch takes no more commands once it is this large.
 const BATCH_BYTES: usize = 1 << 20;
@@ -61,15 +65,29 @@ pub(crate) struct Submission {
 }
 
 pub(crate) async fn run(node: Arc<Node>, [ordinary, background]: [mpsc::Receiver<Submission>; LANES]) {
-    let mut lanes = [(Handling::Ordinary, ordinary), (Handling::Background, background)]
-        .map(|(handling, queue)| Lane { node: node.clone(), handling, queue, serial: 0 });
+    let mut lanes =
+        [(Handling::Ordinary, ordinary), (Handling::Background, background)].map(|(handling, queue)| Lane {
+            node: node.clone(),
+            handling,
+            queue,
+            serial: 0,
+            flights: VecDeque::new(),
+        });
     while !lanes.iter().any(|lane| lane.queue.is_closed()) {
         // Once these are applied, so is all that came before, and nothing of an earlier run can be.
-        join_all(lanes.iter_mut().map(|lane| lane.submit(Vec::new(), lane.handling))).await;
+        join_all(lanes.iter_mut().map(Lane::open)).await;
         node.was_ready.store(true, Ordering::Release);
         node.ready.send_replace(true);
-        join_all(lanes.iter_mut().map(Lane::serve_while_ready)).await;
+        join_all(lanes.iter_mut().map(|lane| lane.serve(true))).await;
     }
+}
+
+/// A batch that this node has not applied yet.
+struct Flight {
+    serial: u64,
+    handling: Handling,
+    commands: Vec<Bytes>,
+    callers: Vec<oneshot::Sender<Applied>>,
 }
 
 struct Lane {
@@ -77,87 +95,111 @@ struct Lane {
     /// That of a batch which must be synced.
     handling: Handling,
     queue: mpsc::Receiver<Submission>,
+    /// The last that was given out.
     serial: u64,
+    /// Oldest first.
+    flights: VecDeque<Flight>,
 }
 
 impl Lane {
-    async fn serve_while_ready(&mut self) {
-        let mut ready = self.node.ready.subscribe();
-        loop {
-            let first = tokio::select! {
-                biased;
-                _ = ready.wait_for(|ready| !ready) => None,
-                first = self.queue.recv() => first,
-            };
-            let Some(first) = first else { return };
-            let hold = self.node.machine.laggards.lock().hold(Instant::now());
-            if !hold.is_zero() {
-                tokio::time::sleep(hold).await;
-            }
-            let (mut commands, mut callers, mut bytes, mut sync) = (Vec::new(), Vec::new(), 0, false);
-            let waiting = std::iter::once(first).chain(std::iter::from_fn(|| self.queue.try_recv().ok()));
-            for Submission { command, handling, done } in waiting.filter(|waiting| !waiting.done.is_closed())
-            {
-                bytes += command_bytes(&command);
-                sync |= handling != Handling::Unsynced;
-                commands.push(command);
-                callers.push(done);
-                if bytes >= BATCH_BYTES {
-                    break;
-                }
-            }
-            if commands.is_empty() {
-                continue;
-            }
-            let session = self.submit(commands, if sync { self.handling } else { Handling::Unsynced }).await;
-            for (caller, reply) in callers.into_iter().zip(&session.replies) {
-                caller.send(Applied { index: session.index, reply: reply.clone() }).ok();
-            }
-        }
-    }
-
-    async fn submit(&mut self, commands: Vec<Bytes>, handling: Handling) -> Arc<Session> {
-        let (node, lane) = (&self.node, handling.lane());
+    /// Sees an empty batch through.
+    async fn open(&mut self) {
+        let (node, handling) = (&self.node, self.handling);
         let known =
             node.until_applied(|progress| progress.members.roster.get_node(&node.id()).is_some()).await;
-        self.serial = self.serial.max(known.sessions[lane].as_ref().map_or(0, |session| session.serial));
-        loop {
-            self.serial += 1;
-            let batch = Batch {
-                node: node.id(),
-                run: node.run,
-                serial: self.serial,
-                handling,
-                commands: commands.clone(),
-                nonce: 0,
-                elapsed_ms: 0,
-                cold_from: None,
-            };
-            let taken = |progress: &Progress| {
-                progress.sessions[lane].as_ref().is_some_and(|s| s.serial >= self.serial)
-            };
-            let progress = tokio::select! {
-                progress = node.until_applied(taken) => progress,
-                never = propose(node, batch) => match never {},
-            };
-            let session = progress.sessions[lane].clone().expect("it was waited for");
-            if session.run == node.run {
-                return session;
+        self.serial = 1 + self.serial.max(known.sessions[handling.lane()].as_ref().map_or(0, |it| it.serial));
+        self.flights.push_back(Flight {
+            serial: self.serial,
+            handling,
+            commands: Vec::new(),
+            callers: Vec::new(),
+        });
+        self.serve(false).await;
+    }
+
+    /// Sees the batches in flight through. If it `takes_more`, it does so for as long as the node is ready.
+    async fn serve(&mut self, mut takes_more: bool) {
+        let (node, lane) = (self.node.clone(), self.handling.lane());
+        let (mut ready, mut leaders) = (node.ready.subscribe(), node.leader.subscribe());
+        // The last serial that the present leader has in its log, and the call that brings it the next.
+        let (mut logged, mut proposing) = (0, None);
+        while takes_more || !self.flights.is_empty() {
+            if proposing.is_none() {
+                proposing =
+                    self.flights.iter().position(|it| it.serial > logged).map(|place| self.propose(place));
             }
-            // An earlier run had used the number, so this batch was dropped.
-            self.serial = session.serial;
+            let (first, has_room) = (
+                self.flights.front().map(|it| it.serial),
+                proposing.is_none() && self.flights.len() < WINDOW,
+            );
+            let has_landed =
+                |progress: &Progress| progress.sessions[lane].as_ref().map(|it| it.serial) >= first;
+            tokio::select! {
+                biased;
+                _ = async { ready.wait_for(|ready| !ready).await.map(drop) }, if takes_more => takes_more = false,
+                // A recovery may take back even what was committed.
+                _ = leaders.changed() => (logged, proposing) = (0, None),
+                progress = node.until_applied(has_landed), if first.is_some() => {
+                    let session = progress.sessions[lane].as_ref().expect("it was waited for");
+                    proposing.take_if(|(serial, _)| *serial <= session.serial || session.run != node.run);
+                    self.land(session);
+                }
+                Some(()) = OptionFuture::from(proposing.as_mut().map(|(_, call)| call)) => {
+                    (logged, _) = proposing.take().expect("it has just ended");
+                }
+                next = self.queue.recv(), if takes_more && has_room => match next {
+                    Some(first) => self.gather(first),
+                    None => takes_more = false,
+                },
+            }
         }
     }
-}
 
-/// Proposes `batch` to every leader in turn: a recovery may take back even what was committed.
-async fn propose(node: &Arc<Node>, mut batch: Batch) -> std::convert::Infallible {
-    let mut leaders = node.leader.subscribe();
-    loop {
-        leaders.wait_for(Option::is_some).await.ok();
-        batch.cold_from = node.link.peers.lock().cold_from;
-        node.ask_leader(&Request::Propose(batch.clone())).await;
-        leaders.changed().await.ok();
+    /// Makes a batch of what is waiting.
+    fn gather(&mut self, first: Submission) {
+        let (mut commands, mut callers, mut bytes, mut sync) = (Vec::new(), Vec::new(), 0, false);
+        let waiting = std::iter::once(first).chain(std::iter::from_fn(|| self.queue.try_recv().ok()));
+        for Submission { command, handling, done } in waiting.filter(|waiting| !waiting.done.is_closed()) {
+            bytes += command_bytes(&command);
+            sync |= handling != Handling::Unsynced;
+            commands.push(command);
+            callers.push(done);
+            // Background work goes one command at a time, since others may have to wait for a whole batch.
+            if bytes >= BATCH_BYTES || handling == Handling::Background {
+                break;
+            }
+        }
+        if !commands.is_empty() {
+            self.serial += 1;
+            let handling = if sync { self.handling } else { Handling::Unsynced };
+            self.flights.push_back(Flight { serial: self.serial, handling, commands, callers });
+        }
+    }
+
+    /// The serial of a batch in flight, and a call that ends once a leader has that in its log.
+    fn propose(&self, place: usize) -> (u64, BoxFuture<'static, ()>) {
+        let (node, &Flight { serial, handling, ref commands, .. }) =
+            (self.node.clone(), &self.flights[place]);
+        let tag = Tag { node: node.id(), run: node.run, serial, awaited: place as u8, handling };
+        let cold_from = node.link.peers.lock().cold_from;
+        let request = Request::Propose(Proposal { tag, commands: commands.clone(), cold_from });
+        (serial, Box::pin(async move { drop(node.ask_leader(&request).await) }))
+    }
+
+    /// Answers the callers of the oldest batch, whose serial `session` has reached.
+    fn land(&mut self, session: &Session) {
+        let Some((index, replies)) = session.replies_to(self.node.run, self.flights[0].serial) else {
+            // An earlier run had used the number, so that batch was dropped, and those behind it can never follow.
+            self.serial = self.serial.max(session.serial);
+            for flight in &mut self.flights {
+                self.serial += 1;
+                flight.serial = self.serial;
+            }
+            return;
+        };
+        for (caller, reply) in self.flights.pop_front().into_iter().flat_map(|it| it.callers).zip(replies) {
+            caller.send(Applied { index, reply: reply.clone() }).ok();
+        }
     }
 }
 

@@ -13,6 +13,7 @@ use crate::admission::{self, Floors, Standing};
 use crate::link::Network;
 use crate::node::Node;
 use crate::recovery::Order;
+use crate::sequencer::{self, Proposed};
 use crate::types::{Raft, Vote};
 use crate::wal::Record;
 use crate::{fitness, upkeep};
@@ -55,12 +56,19 @@ fn raft_config() -> Arc<openraft::Config> {
 }
 
 /// Never returns.
-pub(crate) async fn run(node: Arc<Node>, mut orders: mpsc::Receiver<Order>) {
+pub(crate) async fn run(
+    node: Arc<Node>,
+    mut orders: mpsc::Receiver<Order>,
+    mut proposed: mpsc::Receiver<Proposed>,
+) {
     let mut order: Option<Order> = None;
     loop {
         let outcome = async {
+            if node.machine.is_astray().await? || node.is_at_odds_with_leader() {
+                node.borrow_leaders_snapshot().await?;
+            }
             node.align_log().await?;
-            node.drop_earlier_releases_commands().await?;
+            node.drop_applied_commands().await?;
             if let Some(Order { plan, done }) = order.take() {
                 node.take_over(&plan).await?;
                 done.send(()).ok();
@@ -68,7 +76,7 @@ pub(crate) async fn run(node: Arc<Node>, mut orders: mpsc::Receiver<Order>) {
             tokio::select! {
                 Some(order) = orders.recv() => Ok(Some(order)),
                 () = node.give_way.notified() => node.drop_history().await.map(|()| None),
-                error = node.take_part() => Err(error),
+                ended = node.take_part(&mut proposed) => ended.map(|()| None),
             }
         };
         let outcome: io::Result<Option<Order>> = outcome.await;
@@ -129,26 +137,14 @@ impl Node {
         self.store.write(records).await
     }
 
-    /// Returns only if something fails.
-    async fn take_part(self: &Arc<Self>) -> io::Error {
-        if self.standing() == Standing::Asking
-            && let Err(error) = self.be_admitted().await
-        {
-            return error;
+    /// Returns only if something fails, or this node must take the leader's rows.
+    async fn take_part(self: &Arc<Self>, proposed: &mut mpsc::Receiver<Proposed>) -> io::Result<()> {
+        if self.standing() == Standing::Asking {
+            self.be_admitted().await?;
         }
         let network = Network(self.link.clone());
-        let raft = match Raft::new(
-            self.id(),
-            raft_config(),
-            network,
-            self.store.clone(),
-            self.machine.clone(),
-        )
-        .await
-        {
-            Ok(raft) => raft,
-            Err(error) => return io::Error::other(error),
-        };
+        let raft = Raft::new(self.id(), raft_config(), network, self.store.clone(), self.machine.clone());
+        let raft = raft.await.map_err(io::Error::other)?;
         *self.raft.lock() = Some(raft.clone());
         let chores = async {
             self.catch_up().await;
@@ -159,7 +155,9 @@ impl Node {
         };
         tokio::select! {
             never = chores => match never {},
-            error = self.follow_leadership(&raft) => error,
+            error = self.follow_leadership(&raft) => Err(error),
+            error = sequencer::run(self, &raft, proposed) => Err(error),
+            () = self.until_at_odds_with_leader() => Ok(()),
         }
     }
 
@@ -187,7 +185,11 @@ impl Node {
             let is_new = self.store.log().last().is_some_and(|last| last.index == 0);
             let listen = if is_new && unheard().is_empty() { LISTEN_NEW } else { LISTEN_ALONE };
             if let Some(floors) = self.floors(started).filter(|_| !is_first || started.elapsed() > listen) {
-                break floors;
+                let Some(lender) = self.lender() else { break floors };
+                self.borrow_snapshot(lender).await?;
+                self.align_log().await?;
+                self.drop_applied_commands().await?;
+                continue;
             }
             if complained.elapsed() > COMPLAIN_EVERY {
                 complained = Instant::now();

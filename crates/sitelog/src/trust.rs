@@ -29,7 +29,7 @@ pub fn distrust_disk(dir: &Path) -> io::Result<()> {
     }
 }
 
-fn mark(dir: &Path) -> io::Result<()> {
+pub(crate) fn mark(dir: &Path) -> io::Result<()> {
     fs::File::create(dir.join(MARK))?.sync_all()?;
     sync_dir(dir)
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -26,10 +27,8 @@ const PERIOD: Duration = Duration::from_millis(100);
 /// A leader that no majority has answered for this long falls silent.
 const DEAF_AFTER: Duration = Duration::from_millis(900);
 
-/// How many times its usual length the log may grow for a node that lags, and for one that is being
-/// sent a snapshot and will need all that came since.
-const FOR_LAGGARD: u64 = 16;
-const FOR_SNAPSHOT: u64 = 64;
+/// How many times its usual length the log may grow for a node that lags. The most is a minute of 10,000 saves a second.
+const FOR_LAGGARD: RangeInclusive<u64> = 16..=64;
 /// Covers the gaps in a transfer, and the time until the receiver's reports show its new position.
 const SNAPSHOT_LINGERS: Duration = Duration::from_secs(5);
 
@@ -37,11 +36,11 @@ const SNAPSHOT_LINGERS: Duration = Duration::from_secs(5);
 const MOST_FOR_NEWCOMER: usize = 500;
 const SYNC_PATIENCE: Duration = Duration::from_secs(2);
 
-/// After a power cut, a node executes again what it applied in about this long.
+/// After a power cut, a node applies again what it did in about this long.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
 
-/// Bounds the work of a restart. Purging syncs too, but goes by bytes, which say little of what commands
-/// cost: a log that is too short to purge can hold minutes of work. Never returns.
+/// Bounds the work of a restart. Purging syncs too, but goes by bytes:
+/// a log that is too short to purge can hold hours of changes. Never returns.
 pub(crate) async fn keep_checkpoints(node: Arc<Node>) {
     let mut applied = node.machine.index.clone();
     while applied.changed().await.is_ok() {
@@ -79,9 +78,11 @@ pub(crate) async fn watch_peers(node: Arc<Node>) {
         if let Ok(mut spool) = node.spool.try_lock() {
             spool.drop_if_abandoned();
         }
+        if let Ok(mut loan) = node.loan.try_lock() {
+            loan.take_if(|loan| loan.is_abandoned());
+        }
         node.link.deaf.store(!node.hears_majority(DEAF_AFTER), Ordering::Relaxed);
         node.measure_pace();
-        node.look_for_laggards();
         node.publish_group();
         tokio::time::sleep(if node.standing() == Standing::Trusted { PERIOD } else { PERIOD / 4 }).await;
     }
@@ -173,14 +174,6 @@ impl Node {
         roster.get_joint_config().iter().all(|voters| is_majority(voters, answers))
     }
 
-    fn look_for_laggards(&self) {
-        let (own, members) = (self.machine.index.borrow().0, self.machine.members());
-        let reports = self.link.peers.lock().reports().into_iter();
-        let others = reports.filter(|(id, _)| members.roster.get_node(id).is_some());
-        let others = others.filter_map(|(id, report)| Some((id, report.point?.index))).collect();
-        self.machine.laggards.lock().look(Instant::now(), own, &others);
-    }
-
     pub fn publish_group(&self) {
         // Inside the watch's lock, so that an older opinion cannot overwrite a newer one.
         self.group.send_if_modified(|published| {
@@ -225,8 +218,8 @@ impl Node {
         }
     }
 
-    /// Raft sends a newcomer the whole log if it still has the first entry. Executing that takes about as long
-    /// as it first did, while the site adds more. Without that entry, it sends a snapshot.
+    /// Raft sends a newcomer the whole log if it still has the first entry. That has every row as often
+    /// as it has changed. Without that entry, it sends a snapshot.
     pub async fn spare_newcomer_the_log(&self, raft: &Raft) {
         let is_whole_and_long = {
             let log = self.store.log();
@@ -251,19 +244,26 @@ impl Node {
         let needed = others.map(|(id, _)| peers.last_known(*id).next_index()).min().unwrap_or(u64::MAX);
         let sending = peers.snapshot_active.is_some_and(|at| at.elapsed() < SNAPSHOT_LINGERS);
         drop(peers);
-        let limit = retain * if sending { FOR_SNAPSHOT } else { FOR_LAGGARD };
-
-        let log = self.store.log();
-        let within_reach = sending || needed >= log.head.purged.next_index();
-        let mut kept = 0;
-        for (&index, entry) in log.entries.range(..=applied).rev() {
-            kept += entry_bytes(entry) as u64;
-            let wanted = within_reach && index >= needed && (log.bytes() as u64) < limit;
-            if kept > retain && !wanted {
-                return Some(index);
+        let worth = match sending {
+            // The receiver will need all that came since.
+            true => u64::MAX,
+            false if hawser_reserve::is_far_from_full(&self.config.dir) => {
+                self.snapshot_cost.load(Ordering::Relaxed)
             }
+            false => 0,
+        };
+        let limit = worth.clamp(retain * FOR_LAGGARD.start(), retain * FOR_LAGGARD.end());
+
+        let (log, mut kept) = (self.store.log(), 0);
+        let (&spare, _) = log.entries.range(..=applied).rev().find(|(_, entry)| {
+            kept += entry_bytes(entry) as u64;
+            kept > retain
+        })?;
+        let first = log.head.purged.next_index();
+        match (sending || needed >= first) && (log.bytes() as u64) < limit {
+            true => (needed > first).then(|| spare.min(needed - 1)),
+            false => Some(spare),
         }
-        None
     }
 }
 

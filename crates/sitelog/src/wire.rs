@@ -12,7 +12,7 @@ use crate::error::{RecoverError, RemoveError};
 use crate::history::Point;
 use crate::machine::Index;
 use crate::recovery::RecoveryPlan;
-use crate::types::{Batch, LogId, Types, Vote};
+use crate::types::{LogId, Proposal, Types, Vote};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Request {
@@ -36,12 +36,19 @@ pub(crate) enum Request {
     },
 
     // To the leader.
-    Propose(Batch),
+    Propose(Proposal),
     ReadIndex,
     Change(Change),
 
     /// To the survivor that is to carry on.
     Recover(RecoveryPlan),
+
+    /// Asks for a chunk of a snapshot that `covers` that index. See [`crate::loan`].
+    Borrow {
+        transfer: u64,
+        offset: u64,
+        covers: Option<u64>,
+    },
 }
 
 /// Asks for a [`Report`].
@@ -104,4 +111,5 @@ pub(crate) enum Response {
     ReadIndex(Index),
     NotRemoved(RemoveError),
     NotRecovered(RecoverError),
+    Lent(Bytes),
 }

@@ -3,9 +3,10 @@
 //! Every call reads the directories on its path. In an LSM store a row that has not changed for long is the
 //! dearest to find, below every level, and a larger tree has more levels. Here it costs the same in any tree.
 
-use std::hash::{BuildHasher, RandomState};
+use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use foldhash::quality::RandomState;
 use parking_lot::Mutex;
 
 /// A key has one slot, and takes it from whichever row is there.
@@ -26,18 +27,30 @@ pub(crate) struct Hot {
 
 #[derive(Default)]
 struct Slot {
-    /// The last commit to write any key of this slot. The row is right from then on.
+    /// The last commit to write any key of this slot.
     changed: Commit,
+    /// The row is right from this one on.
+    since: Commit,
     /// Empty if there is no row here.
     key: Vec<u8>,
     value: Option<Vec<u8>>,
+}
+
+impl Slot {
+    fn keep(&mut self, key: &[u8], value: &Option<Vec<u8>>) {
+        if key.len() + value.as_ref().map_or(0, Vec::len) <= MAX_ROW_BYTES {
+            key.clone_into(&mut self.key);
+            self.value.clone_from(value);
+            self.since = self.changed;
+        }
+    }
 }
 
 impl Hot {
     pub fn new() -> Self {
         Self {
             slots: (0..SLOTS).map(|_| Mutex::default()).collect(),
-            hasher: RandomState::new(),
+            hasher: RandomState::default(),
             last: 0.into(),
         }
     }
@@ -47,29 +60,35 @@ impl Hot {
         Commit(self.last.load(Relaxed))
     }
 
-    /// Announces the keys of the next commit, which no snapshot may show yet.
-    pub fn announce<'k>(&self, keys: impl Iterator<Item = &'k [u8]>) {
+    /// Announces the next commit, which no snapshot may show yet. If it is then not made, call [`Self::clear`].
+    pub fn announce(&self, rows: &[(Vec<u8>, Option<Vec<u8>>)]) {
         let commit = Commit(self.last.fetch_add(1, Relaxed) + 1);
-        for key in keys {
+        for (key, value) in rows {
             let mut slot = self.slot(key).lock();
             slot.changed = commit;
-            slot.key.clear();
+            if slot.key == *key {
+                slot.key.clear();
+                slot.keep(key, value);
+            }
         }
+    }
+
+    pub fn clear(&self) {
+        self.slots.iter().for_each(|slot| slot.lock().key.clear());
     }
 
     /// A row as of the commit `at`, which `read` finds in the store.
     pub fn get(&self, key: &[u8], at: Commit, read: impl FnOnce() -> Option<Vec<u8>>) -> Option<Vec<u8>> {
         let slot = self.slot(key);
         if let known = slot.lock()
-            && known.changed <= at
+            && known.since <= at
             && known.key == key
         {
             return known.value.clone();
         }
         let (value, mut slot) = (read(), slot.lock());
-        if slot.changed <= at && key.len() + value.as_ref().map_or(0, Vec::len) <= MAX_ROW_BYTES {
-            key.clone_into(&mut slot.key);
-            slot.value.clone_from(&value);
+        if slot.changed <= at {
+            slot.keep(key, &value);
         }
         value
     }
@@ -86,24 +105,27 @@ mod tests {
     #[test]
     fn a_row_is_shared_only_among_snapshots_that_agree_on_it() {
         let (hot, value) = (Hot::new(), |byte| Some(vec![byte]));
-        let commit = |key: &[u8]| {
-            hot.announce([key].into_iter());
+        let commit = |value| {
+            hot.announce(&[(b"row".into(), value)]);
             hot.last()
         };
-        let first = commit(b"row");
+        let first = commit(value(1));
         assert_eq!(hot.get(b"row", first, || value(1)), value(1));
         assert_eq!(hot.get(b"row", first, || panic!("it was read before")), value(1));
 
         // Neither a later snapshot nor an earlier one is given the other's, whichever reads first.
-        let second = commit(b"row");
+        let second = commit(value(2));
         for (at, expected) in [(first, 1), (second, 2), (first, 1), (second, 2)] {
             assert_eq!(hot.get(b"row", at, || value(expected)), value(expected));
         }
 
+        let third = commit(value(3));
+        assert_eq!(hot.get(b"row", third, || panic!("it was written over one that was read")), value(3));
+
         // A commit may come in the middle of a read.
-        let third = commit(b"row");
+        hot.clear();
         let overtaken = || {
-            commit(b"row");
+            commit(None);
             value(3)
         };
         assert_eq!(hot.get(b"row", third, overtaken), value(3));

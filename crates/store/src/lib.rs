@@ -26,8 +26,8 @@ use hawser_reserve::{Ballast, Runway};
 use hawser_tree::storage::Changes;
 
 use generation::Generation;
-pub use readers::replace_readers;
-pub use snapshot::{Export, Snapshot};
+pub use readers::{reader_count, replace_readers};
+pub use snapshot::{Export, Row, Snapshot, pack, unpack};
 use snapshot::{Resident, Writes};
 
 /// Every key starts with its table's number. Notes take one that no table has, after them all.
@@ -138,7 +138,8 @@ impl Store {
     /// After any error, which is as a rule a full disk, call [`Self::recover`]. The error of a large commit
     /// may be returned by the next call instead; recovering then writes that commit again.
     pub fn commit(&mut self, changes: Changes, notes: &[(u64, Option<Bytes>)]) -> io::Result<()> {
-        let rows = changes.into_rows().map(|(table, key, value)| (full_key(table as u8, &key), value));
+        let rows =
+            changes.into_keyed().map(|(table, key, value)| (full_key(table as u8, key.as_ref()), value));
         let notes = notes.iter().map(|(number, note)| {
             (full_key(NOTES, &number.to_be_bytes()), note.as_deref().map(<[u8]>::to_vec))
         });
@@ -240,21 +241,23 @@ impl Store {
 
         let (generation, resident) = self.latest.parts().expect("made above");
         let (generation, mut resident) = (generation.clone(), resident.clone());
-        rows.iter().for_each(|(key, value)| resident.apply(key, value.as_deref()));
+        rows.retain(|(key, value)| resident.apply(key, value.as_deref()));
         self.finish_writing()?;
         if !has_room && !self.is_behind {
             // Recovering from a failed write is slow, and needs room of its own.
             Runway::of(generation.path())?.claim(bytes, &self.ballast)?;
         }
-        generation.hot.announce(rows.iter().map(|(key, _)| &key[..]));
+        generation.hot.announce(&rows);
         if rows.len() >= WRITE_BEHIND_ROWS && has_room && self.failed_with_free_bytes.is_none() {
             rows.sort_by(|(a, _), (b, _)| a.cmp(b));
-            let rows = Writes::from(rows);
-            let latest = Snapshot::take_ahead(generation.clone(), resident, rows.clone());
-            let unwritten = rows.clone();
-            self.writing = Some(thread::Builder::new().spawn(move || generation.write(&rows))?);
-            (self.latest, self.unwritten) = (latest, unwritten);
-            return Ok(());
+            let unwritten = Writes::from(rows);
+            let latest = Snapshot::take_ahead(generation.clone(), resident.clone(), unwritten.clone());
+            let (handed, writer) = (unwritten.clone(), generation.clone());
+            if let Ok(writing) = thread::Builder::new().spawn(move || writer.write(&handed)) {
+                (self.writing, self.latest, self.unwritten) = (Some(writing), latest, unwritten);
+                return Ok(());
+            }
+            rows = unwritten.to_vec();
         }
         match generation.write(&rows) {
             Ok(()) => self.latest = Snapshot::take(generation, resident),
@@ -273,7 +276,10 @@ impl Store {
                 self.unwritten = all.into_iter().collect();
                 self.latest = Snapshot::take_ahead(generation, resident, self.unwritten.clone());
             }
-            Err(error) => return Err(self.fail(error)),
+            Err(error) => {
+                generation.hot.clear();
+                return Err(self.fail(error));
+            }
         }
         Ok(())
     }

@@ -8,16 +8,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fjall::{Readable, Slice};
 use hawser_model::codec;
-use hawser_tree::storage::{Reads, Rows, Scan, Table};
+use hawser_tree::storage::{Rows, Scan, Table};
 
 use crate::generation::Generation;
 use crate::hot::Commit;
-use crate::{FAR_BEHIND_BYTES, NOTES, full_key, readers, size_of_rows};
+use crate::{AMPLE_FREE_BYTES, FAR_BEHIND_BYTES, MOST_BYTES_BEHIND, NOTES, full_key, readers, size_of_rows};
 
 /// A piece of an export ends with the row that takes it past this.
 const PIECE_BYTES: usize = 1 << 20;
 
-type Row = (Vec<u8>, Vec<u8>);
+/// A value under its full key, which begins with its table.
+pub type Row = (Vec<u8>, Vec<u8>);
 
 /// Rows to put and to delete, under their full keys and in the order of those.
 pub(crate) type Writes = Arc<[(Vec<u8>, Option<Vec<u8>>)]>;
@@ -43,7 +44,7 @@ struct Taken {
 pub(crate) struct Resident(imbl::OrdMap<Arc<[u8]>, Arc<[u8]>>);
 
 impl Resident {
-    const TABLES: [Table; 4] = [Table::Meta, Table::Drafts, Table::Due, Table::Vacancies];
+    const TABLES: [Table; 5] = [Table::Meta, Table::Origins, Table::Drafts, Table::Due, Table::Vacancies];
 
     pub fn load(generation: &Generation) -> fjall::Result<Self> {
         let mut resident = Self::default();
@@ -54,13 +55,17 @@ impl Resident {
         Ok(resident)
     }
 
-    pub fn apply(&mut self, key: &[u8], value: Option<&[u8]>) {
-        if Self::TABLES.iter().any(|&table| table as u8 == key[0]) {
-            match value {
-                Some(value) => self.0.insert(key.into(), value.into()),
-                None => self.0.remove(key),
-            };
+    /// Returns false if the row is known to be like that already.
+    pub fn apply(&mut self, key: &[u8], value: Option<&[u8]>) -> bool {
+        if !Self::TABLES.iter().any(|&table| table as u8 == key[0]) {
+            return true;
         }
+        match value {
+            _ if self.0.get(key).map(|old| &old[..]) == value => return false,
+            Some(value) => self.0.insert(key.into(), value.into()),
+            None => self.0.remove(key),
+        };
+        true
     }
 }
 
@@ -75,12 +80,6 @@ impl Snapshot {
         Self(Some(Arc::new(Taken { disk, commit, unwritten, resident, generation })))
     }
 
-    /// Gives this again, for as long as something else holds it.
-    pub(crate) fn downgrade(&self) -> impl Fn() -> Option<Self> + use<> {
-        let taken = self.0.as_ref().map(Arc::downgrade);
-        move || Some(Self(Some(taken.as_ref()?.upgrade()?)))
-    }
-
     pub(crate) fn parts(&self) -> Option<(&Arc<Generation>, &Resident)> {
         self.0.as_ref().map(|taken| (&taken.generation, &taken.resident))
     }
@@ -93,9 +92,13 @@ impl Snapshot {
         )
     }
 
-    /// Whether so many rows wait in memory that large changes would soon use up the room for that.
-    pub fn is_far_behind(&self) -> bool {
-        self.0.as_ref().is_some_and(|taken| size_of_rows(&taken.unwritten) > FAR_BEHIND_BYTES)
+    /// How many more bytes of large rows could wait in memory. `None` if the disk has so much available that none need to.
+    pub fn room_behind(&self, available_bytes: u64) -> Option<u64> {
+        (available_bytes < AMPLE_FREE_BYTES).then(|| {
+            let waiting = self.0.as_ref().map_or(0, |taken| size_of_rows(&taken.unwritten));
+            // A quarter is left for small rows, such as those of the deletes that make room.
+            if waiting > FAR_BEHIND_BYTES { 0 } else { (MOST_BYTES_BEHIND / 4 * 3 - waiting) as u64 }
+        })
     }
 
     /// The directory of the database, for whoever keeps room ahead of its journal.
@@ -148,10 +151,6 @@ impl Rows for Snapshot {
         })
     }
 
-    fn begin(&self, reads: &Arc<Reads>) {
-        readers::begin(self, reads);
-    }
-
     fn share_out(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
         readers::share_out(count, job);
     }
@@ -186,14 +185,19 @@ impl Iterator for Export {
             }
         }
         self.from = [&rows.last()?.0[..], &[0]].concat();
-        let mut piece = codec::encode(&rows);
-        piece.extend(blake3::hash(&piece).as_bytes());
-        Some(piece.into())
+        Some(pack(&rows).into())
     }
 }
 
+/// Makes a piece of an export.
+pub fn pack(rows: &[Row]) -> Vec<u8> {
+    let mut piece = codec::encode(rows);
+    piece.extend(blake3::hash(&piece).as_bytes());
+    piece
+}
+
 /// Checks a piece of an export, and returns its rows under their full keys.
-pub(crate) fn unpack(piece: &[u8]) -> io::Result<Vec<Row>> {
+pub fn unpack(piece: &[u8]) -> io::Result<Vec<Row>> {
     let invalid =
         |reason: &str| io::Error::new(io::ErrorKind::InvalidData, format!("a piece of metadata {reason}"));
     let checked = piece.split_last_chunk().filter(|(record, sum)| blake3::hash(record) == **sum);

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use hawser_store::{OpenError, Store};
-use hawser_tree::storage::{Changes, MemoryRows, Remembered, Rows, Table, Txn};
+use hawser_tree::storage::{Changes, MemoryRows, Remembered, Rows, Table, Txn, side_by_side};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustix::mount::{MountFlags, UnmountFlags};
@@ -73,7 +73,10 @@ fn a_large_commit_is_read_and_exported_whole_while_it_is_still_being_written() {
         assert_eq!(store.notes().into_values().next(), note(round)[0].1);
 
         let (rows, keys): (_, Vec<_>) = (Remembered::new(store.snapshot()), changes.into_rows().collect());
-        rows.expect(keys.iter().map(|(table, key, _)| (*table, key[..].into())).collect());
+        assert!(
+            !side_by_side(&rows, &keys, |(table, key, value)| rows.get(*table, key) == *value)
+                .contains(&false)
+        );
         assert!(keys.iter().all(|(table, key, value)| rows.get(*table, key) == *value));
     }
     let mut copy = Store::open(dirs[1].path()).unwrap();

@@ -9,42 +9,55 @@
 //!
 //! All state is in [`storage`], and the work for a call or an operation does not grow with the tree.
 
+mod ahead;
+mod allotment;
 mod header;
 mod history;
+mod levels;
 mod local;
 mod office;
 mod part;
+mod rulings;
 mod shown;
 pub mod storage;
 mod tree;
 mod view;
 
+pub use ahead::{
+    Declined, Glimpse, Lead, MAX_PREVIEW_BYTES, Preview, Previews, Prospect, Reached, Recall, Tips,
+};
+pub use allotment::Allotment;
 pub use hawser_rules::{
     Arrival, Ascent, Aside, Branch, Dismissal, Doubt, Note, NoteKind, Object, OldVersion, Position, Stamp,
     Version,
 };
 pub use header::{Digest, Totals};
 pub use history::{MAX_VERSIONS, PastVersion, Reader, Remains, Standing};
+pub use levels::level;
 pub use local::call::{
     At, Basis, Call, CallError, Event, Fate, Ino, LastSaves, LastShown, Manner, NO_NODE, Overwrites, Remover,
     RenameMode, Save, UNFINISHED_XATTR, Writing,
 };
 pub use local::rearrange::Arrangement;
+pub use local::regrant::Grants;
 pub use local::rescue::Rescued;
 pub use local::resolution::{Resolution, Unfit};
 pub use local::sketch::DraftId;
 pub use local::{
-    DraftInDoubt, Hindsight, Imported, Journal, LEAST_REFILL_MS, Plan, Protection, Removal, Shipment,
-    Stopwatch, Unread, Witness, placeholder,
+    DraftInDoubt, Hindsight, Imported, Journal, LEAST_REFILL_MS, MAX_BACKDATING_S, Plan, Protection, Removal,
+    Shipment, Stopwatch, Unread, Witness, placeholder,
 };
 pub use office::{Nomination, Regime};
-pub use part::Part;
+pub use part::part_size;
+pub use rulings::edition_of_rules;
 pub use shown::choice::{Forgotten, Forsaken};
 pub use shown::companion::Companion;
 pub use shown::conflict_name::attributed_name;
 pub use shown::depth::MAX_DEPTH;
 pub use shown::frozen::Frozen;
+pub use shown::lock_name::is_lock_name;
 pub use tree::Tree;
+pub use view::wards::{Amount, Ward, WardCount};
 pub use view::{
     Conflict, ConflictKind, Cursor, DraftInfo, Holding, Item, Listed, Need, Page, Past, Relative, View, Want,
     kinship,

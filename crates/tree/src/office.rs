@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 
 use hawser_model::{
-    Action, Lamport, ObjectId, Op, SealedAuthority, Seen, SignedFounding, SiteId, Succession, Tenure,
-    VersionId,
+    Action, Lamport, ObjectId, Op, SealedAuthority, Seen, SignedFounding, SiteId, SiteKey, Succession,
+    Tenure, VersionId,
 };
 use hawser_rules::{Branch, OldVersion, Position};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,9 @@ struct Office {
     retired: Vec<SiteId>,
     /// The sites whose keys have been replaced, with the generation that is good.
     generations: Vec<(SiteId, u32)>,
+    /// The keys that the nodes of those generations endorse their site's entries with.
+    #[serde(with = "hawser_model::Added::<4906>")]
+    endorsers: Vec<(SiteId, u32, SiteKey)>,
 }
 
 fn founding_key(site: SiteId) -> Vec<u8> {
@@ -134,6 +137,15 @@ impl View<'_> {
         self.key_generations().into_iter().find(|(other, _)| *other == site).map_or(0, |(_, good)| good)
     }
 
+    /// The keys that only a revoked site's present nodes have. There are none if it was revoked at an earlier level.
+    pub fn endorsing_keys(&self, site: SiteId) -> Vec<SiteKey> {
+        let all = if self.header.regime.revocations > 0 { self.office().endorsers } else { Vec::new() };
+        let good = all
+            .into_iter()
+            .filter(|(of, generation, _)| *of == site && *generation == self.key_generation(site));
+        good.map(|(.., key)| key).collect()
+    }
+
     /// The latest life of a site that this one has heard of, unless that is its first.
     pub fn founding_of(&self, site: SiteId) -> Option<SignedFounding> {
         load(self.rows, Table::Meta, founding_key(site).as_slice())
@@ -142,6 +154,11 @@ impl View<'_> {
     /// Whether a token is known to have been used.
     pub fn is_claimed(&self, token: &[u8; 16]) -> bool {
         load::<()>(self.rows, Table::Meta, claim_key(token).as_slice()).is_some()
+    }
+
+    /// Whether the bytes of this very version are known to be here.
+    pub fn holds_bytes_of(&self, seen: Seen) -> bool {
+        self.record(seen.object).landed.iter().any(|it| it.version == seen.version && !it.is_disowned)
     }
 
     /// For a primary: of the next `limit` objects that are incoming, the operations that take back an
@@ -155,7 +172,8 @@ impl View<'_> {
     pub(crate) fn missing_of(&self, object: ObjectId, record: &Record) -> Vec<Op> {
         let mut versions: BTreeSet<VersionId> = record.owed().collect();
         if !versions.is_empty() {
-            let older = self.superseded(object).filter_map(|seen| self.old_version(seen));
+            let older = self.superseded(object).filter(|seen| !self.is_early(*seen));
+            let older = older.filter_map(|seen| self.old_version(seen));
             let is_lacked = |old: &OldVersion| {
                 old.version.body.bytes_apart().is_some() && !record.has_reached(old.position())
             };
@@ -198,13 +216,14 @@ impl View<'_> {
         let mut ops = Vec::new();
         for object in BTreeSet::from_iter(missing.map(|op| op.seen.object)) {
             let record = self.record(object);
-            let Some(state) = &record.object else { continue };
-            let is_stored = |seen: &Seen| {
-                self.find(state, *seen)
-                    .is_some_and(|it| it.version.stored && it.version.body.bytes_apart().is_some())
+            // The word that it is stored may have come in this very batch, and so not show yet.
+            let is_held = |seen: &Seen| {
+                !self.is_early(*seen)
+                    && record.landed.iter().any(|it| it.version == seen.version && !it.is_disowned)
             };
-            let here = record.landed_versions().map(|(old, _)| Seen { object, version: old.version.id });
-            ops.extend(here.filter(is_stored).map(|seen| Op { seen, action: Action::Stored }));
+            let here = record.landed_versions().filter(|(old, _)| old.version.body.bytes_apart().is_some());
+            let here = here.map(|(old, _)| Seen { object, version: old.version.id });
+            ops.extend(here.filter(is_held).map(|seen| Op { seen, action: Action::Stored }));
         }
         ops
     }
@@ -290,6 +309,15 @@ impl Tree<'_> {
                 Some((_, good)) => *good = generation.max(*good),
                 None => office.generations.push((site, generation)),
             }
+        });
+    }
+
+    /// Likewise, and that the nodes of `generation` have `key`.
+    pub fn revoke(&mut self, site: SiteId, generation: u32, key: SiteKey) {
+        self.rekey(site, generation);
+        let new = (site, generation, key);
+        self.change_office(|office, _| {
+            office.endorsers.extend((!office.endorsers.contains(&new)).then_some(new))
         });
     }
 

@@ -1,65 +1,103 @@
 //! Some of a command's changes to files, made on a tree of their own so that several threads can share the work.
 //!
-//! Most entries from other sites change nothing that is shown until their bytes land, and so touch no row
-//! that two objects share. A part stores those itself, and leaves the others for the command's own tree.
+//! Invariant: a part writes no row that two objects share. It leaves those changes to the command's own tree.
+//!
+//! So when a thousand files land, the parts write their records and work out their rows of names. The command's tree
+//! only puts those, and dates each of their directories once.
 
-use hawser_model::ObjectId;
+use foldhash::{HashSet, HashSetExt};
+use hawser_model::{ObjectId, Seen};
 
 use crate::shown::index::Touched;
 use crate::shown::record::Record;
-use crate::storage::{Changes, Key, Table};
-use crate::{Object, Totals, Tree};
+use crate::shown::shared::Refacing;
+use crate::storage::{Remembered, Txn, side_by_side};
+use crate::{Ino, Object, Tree};
 
-/// What one thread has done. No two parts may change the same object, and none a directory.
-#[derive(Default)]
-pub struct Part {
-    changes: Changes,
-    touched: Touched,
-    /// At its beginning and its end.
-    totals: [Totals; 2],
-    /// Records that show a change, as they are and as they will be.
-    left: Vec<(ObjectId, Record, Record)>,
-    /// The rows that storing those will read.
-    needed: Vec<(Table, Key)>,
+/// How many of `count` objects or operations go to one thread at a time. Fewer are not worth waking it for.
+pub fn part_size(count: usize) -> usize {
+    count.div_ceil(16).clamp(16, 256)
 }
 
-impl Part {
-    /// Begins a part, on a tree that has just been opened.
-    pub fn of(tree: &Tree) -> Self {
-        Self { totals: [tree.header.totals; 2], ..Self::default() }
-    }
+/// What a part has left to the command's tree.
+#[derive(Default)]
+pub(crate) struct Leftovers {
+    pub refacings: Vec<Refacing>,
+    /// Records that do not [stand alone](Record::stands_alone), as they are and as they will be.
+    pub records: Vec<(ObjectId, Record, Record)>,
+}
 
-    /// Like [`Tree::replace`].
-    pub fn replace(&mut self, tree: &mut Tree, id: ObjectId, object: Option<Object>, tentative: bool) {
-        let (old, new) = tree.replacement(id, object, tentative);
-        let (was, is) = (old.faces(id), new.faces(id));
-        if was == is && old.sketch.is_none() && new.sketch.is_none() {
-            return tree.exchange(id, old, new);
-        }
-        for place in was.iter().chain(&is).map(|face| &face.place) {
-            self.needed.extend([tree.name_row(place), (Table::Objects, Key::of(place.parent))]);
-        }
-        self.left.push((id, old, new));
-    }
-
-    /// Ends it, with all else that has been changed in its tree.
-    pub fn end(self, tree: Tree) -> Self {
-        let totals = [self.totals[0], tree.header.totals];
-        Self { changes: tree.txn.into_changes(), touched: tree.touched, totals, ..self }
+impl Record {
+    /// Whether storing it touches no shared row but those of a [`Refacing`].
+    pub(crate) fn stands_alone(&self) -> bool {
+        self.sketch.is_none()
+            && self.births.is_empty()
+            && self.ahead.is_none()
+            && !self.object.as_ref().is_some_and(Object::is_directory)
     }
 }
 
 impl Tree<'_> {
-    /// Makes the changes of `parts`, which began from objects as this tree has them.
-    pub fn absorb(&mut self, mut parts: Vec<Part>) {
-        self.rows().expect(parts.iter_mut().flat_map(|part| part.needed.drain(..)).collect());
-        let mut left = Vec::new();
-        for part in parts {
-            self.txn.absorb(part.changes);
-            self.touched.absorb(part.touched);
-            self.header.totals.exchange(&part.totals[0], &part.totals[1]);
-            left.push(part.left);
+    /// Runs `job` for each of `parts`, side by side. No two may change the same object, and each may store one only once.
+    pub fn in_parts<T: Sync, U: Send + Sync>(
+        &mut self,
+        parts: &[T],
+        job: impl Fn(&mut Tree, &T) -> U + Sync,
+    ) -> Vec<U> {
+        let outcomes = side_by_side(&self.txn, parts, |part| {
+            let rows = Remembered::new(&self.txn);
+            let (txn, touched, leftovers) = (Txn::new(&rows), Touched::default(), Some(Leftovers::default()));
+            let Tree { header, now, caller, recovering, gate, backdated, .. } = *self;
+            let mut tree = Tree { txn, header, now, touched, caller, recovering, leftovers, gate, backdated };
+            let result = job(&mut tree, part);
+            (
+                result,
+                tree.txn.into_changes(),
+                tree.touched,
+                tree.header.totals,
+                tree.leftovers.unwrap_or_default(),
+            )
+        });
+        let (before, mut results, mut left) = (self.header.totals, Vec::new(), Leftovers::default());
+        for (result, changes, touched, totals, leftovers) in outcomes {
+            results.push(result);
+            self.txn.absorb(changes);
+            self.touched.absorb(touched);
+            self.header.totals.exchange(&before, &totals);
+            left.refacings.extend(leftovers.refacings);
+            left.records.extend(leftovers.records);
         }
-        left.into_iter().flatten().for_each(|(id, old, new)| self.exchange(id, old, new));
+        self.store_shared(left.refacings);
+        left.records.into_iter().for_each(|(id, old, new)| self.exchange(id, &old, new));
+        results
+    }
+
+    /// Like [`Self::land`] for each of `versions`. Returns those whose bytes the primary is not known to hold.
+    pub fn land_all(&mut self, versions: &[Seen]) -> Vec<Seen> {
+        let mut objects = HashSet::with_capacity(versions.len());
+        let numbered = versions.iter().map(|seen| (*seen, self.header.next_ino()));
+        let (firsts, others): (Vec<(Seen, Ino)>, _) =
+            numbered.partition(|(seen, _)| objects.insert(seen.object));
+        let land = |tree: &mut Tree, (seen, ino), record| {
+            tree.land_in(record, seen, Some(ino)).filter(|found| !found.version.stored).map(|_| seen)
+        };
+        let parts = Vec::from_iter(firsts.chunks(part_size(firsts.len())));
+        let outcomes = self.in_parts(&parts, |tree, versions| {
+            let (mut unstored, mut left) = (Vec::new(), Vec::new());
+            for &version in *versions {
+                match tree.view().record(version.0.object) {
+                    record if record.stands_alone() => unstored.extend(land(tree, version, record)),
+                    _ => left.push(version),
+                }
+            }
+            (unstored, left)
+        });
+        let (unstored, left): (Vec<_>, Vec<_>) = outcomes.into_iter().unzip();
+        let mut unstored = unstored.concat();
+        for version in left.into_iter().flatten().chain(others) {
+            let record = self.view().record(version.0.object);
+            unstored.extend(land(self, version, record));
+        }
+        unstored
     }
 }

@@ -1,11 +1,13 @@
 //! The tree while one command changes it.
 
 use hawser_model::{Genesis, Member, Moment, ObjectId, Origin, Place, Seen, SiteId, Tenure, Time};
-use hawser_rules::{Branch, Object, OldVersion};
+use hawser_rules::{Object, OldVersion};
 
+use crate::ahead::Gate;
 use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
 use crate::history::versions::Overlay;
 use crate::local::sketch::{Before, Slot};
+use crate::part::Leftovers;
 use crate::shown::face::DRAFT;
 use crate::shown::index::{Touched, name_key};
 use crate::shown::record::Record;
@@ -24,6 +26,11 @@ pub struct Tree<'a> {
     pub(crate) caller: Option<Stopwatch>,
     /// The command only clears up after files that were open in drafts which are in doubt. This is their last change.
     pub(crate) recovering: Option<Moment>,
+    /// Only a [part](crate::part) has these.
+    pub(crate) leftovers: Option<Leftovers>,
+    pub(crate) gate: Gate,
+    /// See [`Self::entry_date`].
+    pub(crate) backdated: Option<Time>,
 }
 
 impl<'a> Tree<'a> {
@@ -50,6 +57,7 @@ impl<'a> Tree<'a> {
             totals,
             overlay,
             regime,
+            lead: Default::default(),
         };
         let mut tree = Self {
             txn: Txn::new(rows),
@@ -58,9 +66,13 @@ impl<'a> Tree<'a> {
             touched: Touched::default(),
             caller: None,
             recovering: None,
+            backdated: None,
+            leftovers: None,
+            gate: Gate::IfItMust,
         };
         tree.txn.put(Table::Meta, GENESIS_KEY, genesis);
         tree.put_member(&genesis.primary);
+        tree.note_level(genesis.level);
         let built_in = [
             (Object::root(genesis), Ino::ROOT),
             (
@@ -89,6 +101,9 @@ impl<'a> Tree<'a> {
             touched: Touched::default(),
             caller: None,
             recovering: None,
+            backdated: None,
+            leftovers: None,
+            gate: Gate::IfItMust,
         }
     }
 
@@ -97,7 +112,7 @@ impl<'a> Tree<'a> {
         let mut changed = self.freeze_changed_files();
         // A file that has been forgotten waits for a lock, but for no draft.
         if self.header.totals.timed_drafts + self.header.totals.hiding > 0 {
-            changed.retain(|id, _| self.view().object(*id).is_some());
+            changed.retain(|id, _| self.touched.plain.contains(id) || self.view().object(*id).is_some());
         }
         self.defer_for_drafts(changed);
         // These compare with the tree before the command.
@@ -111,6 +126,11 @@ impl<'a> Tree<'a> {
         self.header.totals.conflict_changes += u64::from(conflicts_changed);
         self.txn.put(Table::Meta, HEADER_KEY, &self.header);
         (self.txn.into_changes(), events)
+    }
+
+    /// Whether the log may have something to do at the end of the command, even if that has added nothing to it.
+    pub fn has_loose_ends(&self) -> bool {
+        self.header.lead.has_layers() || !self.touched.forsaken.is_empty()
     }
 
     /// Ends the command half-way. Its changes are no tree, and only some rows of them may be made.
@@ -143,19 +163,7 @@ impl<'a> Tree<'a> {
         self.txn.put(Table::Members, member_key(member.id), member);
     }
 
-    /// Asks for most of the rows that landing `versions` will need.
-    pub fn read_ahead_of_landing(&self, versions: &[Seen]) {
-        self.txn.expect(versions.iter().map(|seen| (Table::Objects, Key::of(seen.object))).collect());
-        let view = self.view();
-        let branches =
-            versions.iter().filter_map(|seen| view.object(seen.object)).flat_map(|object| object.branches);
-        let rows = branches.flat_map(|Branch { place, .. }| {
-            [self.name_row(&place), (Table::Objects, Key::of(place.parent))]
-        });
-        self.txn.expect(rows.collect());
-    }
-
-    /// The row that lists what wants a place, for [`Rows::expect`].
+    /// The row that lists what wants a place.
     pub(crate) fn name_row(&self, place: &Place) -> (Table, Key) {
         (Table::Names, name_key(place.parent, &self.header.names.key(place.name.as_bytes())))
     }
@@ -163,19 +171,21 @@ impl<'a> Tree<'a> {
     /// Shows `object` as the result of all entries held, of which some may be `tentative`.
     /// There is none if it has been forgotten.
     pub fn replace(&mut self, id: ObjectId, object: Option<Object>, tentative: bool) {
-        let (old, new) = self.replacement(id, object, tentative);
-        self.exchange(id, old, new);
+        let old = self.view().decoded(id);
+        let new = self.with_object(id, &old, object, tentative);
+        self.exchange(id, &old, new);
     }
 
-    /// The record before and after [`Self::replace`].
-    pub(crate) fn replacement(
-        &self,
+    /// What becomes of a record when its object comes to be `logged`.
+    pub(crate) fn with_object(
+        &mut self,
         id: ObjectId,
-        object: Option<Object>,
+        old: &Record,
+        logged: Option<Object>,
         tentative: bool,
-    ) -> (Record, Record) {
-        let view = self.view();
-        let old = view.record(id);
+    ) -> Record {
+        let (object, ahead) = self.fold_layers(id, (logged, tentative), old.ahead.as_deref());
+        let view = self.view().logged();
         let branches = object.as_ref().map_or(&[][..], |object| &object.branches);
         let shown = if branches.len() > 1 { old.faces(id) } else { Vec::new() };
         let mut landed = old.landed.clone();
@@ -184,8 +194,9 @@ impl<'a> Tree<'a> {
             let is_head = branches.iter().any(|branch| branch.head.id == landed.version);
             if is_head {
                 landed.superseded = None;
-            } else if landed.superseded.is_none() || !self.has_kept_row(seen) {
-                landed.superseded = view.old_version(seen);
+            } else if landed.superseded.is_none() || old.ahead.is_some() || !self.has_kept_row(seen) {
+                let early = ahead.iter().flat_map(|it| &it.old).find(|it| it.version.id == seen.version);
+                landed.superseded = early.cloned().or_else(|| view.old_version(seen));
             }
             is_head || landed.superseded.is_some()
         });
@@ -202,14 +213,20 @@ impl<'a> Tree<'a> {
             unseen: old.unseen.clone(),
             stray: old.stray.clone(),
             moved_from: old.moved_from.clone(),
-            ..old
+            births: old.births.clone(),
+            went_on_as: old.went_on_as.clone(),
+            ahead,
+            ..*old
         };
+        if old.ahead.is_some() {
+            record.drop_overtaken();
+        }
         record.occupied = record.is_removed_directory() && view.holds_anything(id);
         record.hold_back(shown);
         if record.sketch.is_some() && !view.must_keep_rank(id) {
             refresh_arrivals(id, &mut record);
         }
-        (old, record)
+        record
     }
 
     /// Notes that the bytes of a version are here. Returns the version, unless it is unknown.
@@ -234,12 +251,16 @@ impl<'a> Tree<'a> {
     }
 
     pub(crate) fn land_as(&mut self, seen: Seen, ino: Option<Ino>) -> Option<OldVersion> {
-        let mut record = self.view().record(seen.object);
-        let found = self.view().find(record.object.as_ref()?, seen)?;
+        self.land_in(self.view().record(seen.object), seen, ino)
+    }
+
+    /// Likewise, for a caller that has just read the `old` record.
+    pub(crate) fn land_in(&mut self, old: Record, seen: Seen, ino: Option<Ino>) -> Option<OldVersion> {
+        let (found, mut record) = (self.view().find(old.object.as_ref()?, seen)?, old.clone());
         let shown = if record.object.as_ref()?.has_forked() { record.faces(seen.object) } else { Vec::new() };
         record.land(found.clone(), ino.unwrap_or_else(|| self.header.next_ino()));
         record.hold_back(shown);
-        self.store(seen.object, record);
+        self.exchange(seen.object, &old, record);
         Some(found)
     }
 }

@@ -12,6 +12,7 @@ const FLEET_AUTHORITY: &str = "hawser 1 fleet authority";
 const SITE_SECRET: &str = "hawser 1 site secret";
 const SITE_AUTHORITY: &str = "hawser 1 site authority";
 const LOG_KEY: &str = "hawser 1 log key";
+const ENDORSING_KEY: &str = "hawser 1 endorsing key";
 const AUTHORITY_PAD: &str = "hawser 1 sealed authority";
 const FIRST_SECRET_PAD: &str = "hawser 1 first fleet secret";
 
@@ -187,6 +188,11 @@ impl Credentials {
     /// Signs the site's log.
     pub fn signing_key(&self) -> SigningKey {
         self.log_key.key(LOG_KEY)
+    }
+
+    /// Once the site has been revoked, signs its log too. Unlike [`Self::signing_key`], no earlier generation has it.
+    pub fn endorsing_key(&self) -> Option<SigningKey> {
+        (self.generation > 0).then(|| self.site_secret.key(ENDORSING_KEY))
     }
 
     /// Checks the site's signatures on its log.

@@ -7,6 +7,8 @@ mod fetch;
 mod hubs;
 mod links;
 mod log;
+mod metered;
+mod notices;
 mod wait;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,9 +34,12 @@ pub use links::delivery::Delivered;
 use links::gateway::Gateway;
 use links::{delivery, founding, twins, uplink};
 pub use log::wire;
+pub use metered::{Carried, Ledger, Reading};
+pub use notices::{Bulletin, NOTICES_LAPSE_AFTER};
 pub use wait::drain::Drain;
 use wait::mark::{self, Topic};
 pub use wait::progress::{PeerProgress, Progress, Wait};
+pub use wait::summary::Inquiries;
 pub use wait::{Goal, UnknownSite, Waiting};
 
 /// How long a gateway works on one question from a neighbour, which then asks whoever leads by then.
@@ -46,6 +51,8 @@ const RELAYED_ANSWER_LIMIT: Duration = Duration::from_secs(5);
 pub struct Config {
     /// The site's keys.
     pub credentials: Credentials,
+    /// Where to ask for this site's summary.
+    pub inquiries: Inquiries,
     /// The primary when this site joined.
     pub primary: SiteId,
     /// Where that was. The log has newer addresses, once it arrives.
@@ -78,6 +85,7 @@ struct Inner {
     gateway: Mutex<Weak<Gateway>>,
     delivery: Mutex<delivery::Attempt>,
     twins: Arc<twins::Twins>,
+    meter: Arc<metered::Meter>,
     /// The earlier primaries whose history this node has fetched, and during which tenure.
     inherited: Mutex<Vec<(SiteId, hawser_model::Tenure)>>,
 }
@@ -102,6 +110,12 @@ pub struct Contact {
     /// The sites with which no bytes move, and why.
     #[serde(with = "Added::<7431>")]
     pub troubles: BTreeMap<SiteId, hawser_net::Trouble>,
+    /// The last level that another site has needed, and this one did not know.
+    #[serde(with = "Added::<5106>")]
+    pub unknown_level: hawser_model::Level,
+    /// From [`hawser_model::Level::RULES`] on.
+    #[serde(with = "Added::<4920>")]
+    pub meter: Option<Reading>,
 }
 
 /// What a node may ask of its site's gateway.
@@ -116,17 +130,21 @@ enum Question {
     Survey(uplink::Survey),
     /// These files and folders have lately been used. It has no answer.
     Used(Vec<ObjectId>, Vec<ObjectId>),
+    /// Bring the site log's ledger of the link up to date. It has no answer.
+    WriteLedger,
+    Notices(notices::Errand),
 }
 
 #[derive(Serialize, Deserialize)]
 enum Answer {
-    Contact(Contact),
+    Contact(Box<Contact>),
     Delivered(Delivered),
     Report(Vec<u8>),
     /// How many bytes of the files to hurry are here already.
     Arrived(u64),
     Recalled(fetch::Recalled),
     Reached(BTreeSet<SiteId>),
+    Notices(Bulletin),
 }
 
 impl Wan {
@@ -134,6 +152,7 @@ impl Wan {
     pub fn new(site: Site, net: Net, config: Config) -> Self {
         let delivery = Mutex::new(Err(delivery::UNDER_WAY.to_owned()));
         Self(Arc::new(Inner {
+            meter: metered::Meter::new(site.clone()).into(),
             site,
             net,
             config,
@@ -186,7 +205,8 @@ impl Wan {
                     "ALARM: the fleet has gone on without commits that this site held; they are tentative again"
                 );
             }
-            let ours = Arc::new(Gateway::open(site.clone(), net, config, twins.clone()));
+            let ours =
+                Arc::new(Gateway::open(site.clone(), net, config, twins.clone(), self.0.meter.clone()));
             *gateway.lock() = Arc::downgrade(&ours);
             tokio::select! {
                 () = ours.run() => {}
@@ -200,7 +220,7 @@ impl Wan {
     /// How the site stands with the others, or `None` if it has no gateway just now.
     pub async fn contact(&self) -> Option<Contact> {
         match tokio::time::timeout(Duration::from_secs(2), self.ask(Question::Contact)).await {
-            Ok(Some(Answer::Contact(contact))) => Some(contact),
+            Ok(Some(Answer::Contact(contact))) => Some(*contact),
             _ => None,
         }
     }
@@ -231,7 +251,8 @@ impl Wan {
 
     async fn report_of<T: DeserializeOwned>(&self, site: SiteId, topic: Topic) -> T {
         if site == self.0.net.site() {
-            let report = mark::report(self.0.site.clone(), &self.0.twins, topic).await;
+            let report =
+                mark::report(self.0.site.clone(), &self.0.twins, &self.0.config.inquiries, topic).await;
             return codec::decode(&report).expect("each topic is asked for with the type of its report");
         }
         loop {
@@ -294,7 +315,8 @@ impl Wan {
         // No question holds on to it, since that would keep its links open after it is deposed.
         let gateway = || self.0.gateway.lock().upgrade();
         match question {
-            Question::Contact => Some(Answer::Contact(gateway()?.contact())),
+            Question::Contact => Some(Answer::Contact(gateway()?.contact().into())),
+            Question::Notices(errand) => Some(Answer::Notices(gateway()?.crier.answer(errand))),
             Question::Delivered => Some(Answer::Delivered(self.judge_delivery())),
             Question::Survey(survey) => Some(Answer::Reached(survey.answer(&self.0.site, &self.0.net).await)),
             Question::Hurry(objects) => {
@@ -304,6 +326,11 @@ impl Wan {
             Question::Used(files, folders) => {
                 let fetcher = gateway()?.fetcher.clone();
                 let _ = tokio::time::timeout(QUESTION_LIMIT, fetcher.prefer(files, folders)).await;
+                None
+            }
+            Question::WriteLedger => {
+                gateway()?;
+                let _ = tokio::time::timeout(QUESTION_LIMIT, self.0.meter.write_down()).await;
                 None
             }
             Question::Recall(content) => {
@@ -344,6 +371,8 @@ enum LinkError {
     Refused(hawser_replica::Refusal),
     #[error("those nodes are from before the site was rebuilt, recovered or reset, or before it had others")]
     Superseded,
-    #[error("it runs another release of Hawser; all sites must run the same")]
+    #[error("it runs another release of Hawser, and the two have no level in common")]
     OtherRelease,
+    #[error("the fleet has gone on to {0}, which not every node of this site knows")]
+    UnknownLevel(hawser_model::Level),
 }

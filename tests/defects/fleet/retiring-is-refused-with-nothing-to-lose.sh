@@ -18,7 +18,7 @@ must lab heal; settle
 must lab kill skarv
 on bergen-1 site retire skarv --yes >"$T/said" 2>&1 || shows "$(grep 'not been retired' "$T/said")"
 for name in hull.dwg survey; do
-    within 30 on bergen-1 restore "$B/$name"
+    within 30 on bergen-1 restore "$B/$name" || shows "restoring $name fails"
     cmp "$T/$name" "$B/$name" || shows "$name cannot be restored"
 done
 holds

@@ -17,12 +17,16 @@ file = os.open(sys.argv[1], os.O_RDWR)
 fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
 threading.stack_size(1 << 17)
 go = threading.Event()
-for _ in range(int(sys.argv[2])): _thread.start_new_thread(lambda: (go.wait(), os.pread(file, 100, 0)), ())
+def read():
+    go.wait()
+    try: os.pread(file, 100, 0)
+    except PermissionError: os.write(1, b"refused\n")
+for _ in range(int(sys.argv[2])): _thread.start_new_thread(read, ())
 go.set()
 time.sleep(60)' "$M/own" $threads >"$T/said" 2>&1
 holder=$!
-are_waiting() { [ "$(cat /proc/$holder/task/*/wchan | grep -o fanotify | wc -l)" -ge $threads ]; }
-within 30 are_waiting || untried "the reads do not wait ($(cat "$T/said"; cat /proc/$holder/task/*/wchan | grep -o fanotify | wc -l))"
+have_reached_gate() { [ "$(cat "$T/said" /proc/$holder/task/*/wchan | grep -oE 'refused|fanotify' | wc -l)" -ge $threads ]; }
+within 30 have_reached_gate || untried "the reads do not wait ($(uniq -c "$T/said"; cat /proc/$holder/task/*/wchan | grep -o fanotify | wc -l))"
 { timeout -s KILL 15 cat "$M/drawing"; } >/dev/null 2>&1; status=$?
 kill -9 $holder
 [ $status = 0 ] || shows "another user's read of another file waited for 15 s"

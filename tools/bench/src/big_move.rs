@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use hawser_lab::Lab;
 
 use crate::Run;
 use crate::files::{self, noise};
@@ -45,13 +46,8 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     println!("moving {} files: {moves} {}", archive.files(), at_most(moves.quantile_ms(1.0), 10.0));
     println!("at most {most_bytes} bytes on the wire, both ways {}", at_most(most_bytes, 10_000));
 
-    // Shore moves it into `new`. The vessel edits in it, and moves `new` into it.
     lab.cut(VESSEL)?;
-    fs::rename(shore.join("old/archive"), shore.join("new/archive"))?;
-    let edit = |(n, (path, _))| (path, noise(n as u64, 800));
-    let edits: files::Files = archive.sample(200).into_iter().enumerate().map(edit).collect();
-    edits.iter().try_for_each(|(path, bytes)| write_durably(&vessel.join("old").join(path), bytes))?;
-    fs::rename(vessel.join("new"), vessel.join("old/archive/new"))?;
+    let edits = cross(&archive, &shore, &vessel)?;
     let cost = bed.cost(|| bed.heal().and_then(|()| bed.deliver_all()))?;
     println!("{} offline edits and a cycle: {:.1} s, {} bytes", edits.len(), cost.seconds, cost.wire_bytes);
 
@@ -60,16 +56,31 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     for site in [SHORE, VESSEL] {
         let root = bed.root(site);
         expected.iter().try_for_each(|(path, bytes)| files::check(&root.join("new").join(path), bytes))?;
-        ensure!(
-            is_empty(&root.join("old"))? && !root.join("new/archive/new").exists(),
-            "{site} has a wrong tree"
-        );
-        let conflicts = lab.conflicts(site)?;
-        let recorded = matches!(&conflicts[..], [only] if only.kind == "move-cycle" && only.site == VESSEL);
-        ensure!(recorded, "{site} lists {conflicts:?}");
+        check_cycle(lab, site, VESSEL)?;
+        ensure!(lab.conflicts(site)?.len() == 1, "{site} lists other conflicts too");
     }
     ensure!(lab.status(SHORE)?.tree_digest == lab.status(VESSEL)?.tree_digest, "the trees differ");
     println!("the edits followed the move, and the vessel's move is recorded as a cycle");
+    Ok(())
+}
+
+/// Shore moves `old/archive` into `new`. The vessel, which is cut off, edits in it, and moves `new` into it.
+/// Returns the edits, which belong under `new`.
+pub fn cross(archive: &Archive, shore: &Path, vessel: &Path) -> Result<files::Files> {
+    fs::rename(shore.join("old/archive"), shore.join("new/archive"))?;
+    let edit = |(n, (path, _))| (path, noise(n as u64, 800));
+    let edits: files::Files = archive.sample(200).into_iter().enumerate().map(edit).collect();
+    edits.iter().try_for_each(|(path, bytes)| write_durably(&vessel.join("old").join(path), bytes))?;
+    fs::rename(vessel.join("new"), vessel.join("old/archive/new"))?;
+    Ok(edits)
+}
+
+/// After [`cross`], shore's move must stand, and the vessel's be recorded.
+pub fn check_cycle(lab: &Lab, at: &str, vessel: &str) -> Result<()> {
+    let (root, mut cycles) = (lab.mount(at), lab.conflicts(at)?);
+    ensure!(is_empty(&root.join("old"))? && !root.join("new/archive/new").exists(), "{at} has a wrong tree");
+    cycles.retain(|conflict| conflict.kind == "move-cycle");
+    ensure!(matches!(&cycles[..], [only] if only.site == vessel), "{at} lists {cycles:?}");
     Ok(())
 }
 

@@ -63,7 +63,8 @@ pub fn arrival(path: &Path, bytes: &[u8], patience: Duration) -> Result<Option<D
     time.map(|time| check(path, bytes).map(|()| time)).transpose()
 }
 
-fn list(root: &Path) -> Result<Vec<PathBuf>> {
+/// The paths of all regular files under `root`, from there.
+pub fn list(root: &Path) -> Result<Vec<PathBuf>> {
     let (mut files, mut unread) = (Vec::new(), vec![PathBuf::new()]);
     while let Some(dir) = unread.pop() {
         for entry in
@@ -71,6 +72,8 @@ fn list(root: &Path) -> Result<Vec<PathBuf>> {
         {
             let entry = entry?;
             match entry.file_type()? {
+                // Syncthing's mark on its folder.
+                _ if entry.file_name() == ".stfolder" => {}
                 kind if kind.is_dir() => unread.push(dir.join(entry.file_name())),
                 kind if kind.is_file() => files.push(dir.join(entry.file_name())),
                 _ => {}

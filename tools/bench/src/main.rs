@@ -4,6 +4,7 @@
 mod big_move;
 mod blobs;
 mod catch_up;
+mod client;
 mod failover;
 mod fast_links;
 mod files;
@@ -13,6 +14,8 @@ mod intake;
 mod link;
 mod local;
 mod measure;
+mod month;
+mod mount;
 mod replay;
 mod sequential;
 mod size;
@@ -21,9 +24,11 @@ mod testbed;
 mod transfer;
 mod workload;
 
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use clap::{Parser, Subcommand};
+use hawser_lab::Hosts;
 
 use testbed::System;
 
@@ -43,6 +48,12 @@ struct Arguments {
     /// Measures another system at the same work, where it can do it.
     #[arg(long, global = true, value_enum, default_value = "hawser")]
     system: System,
+    /// Spreads `fleet` or `steady` over these machines, each as HOST:PORT. Run the same command on all of them.
+    #[arg(long, value_delimiter = ',', value_parser = look_up, requires_all = ["host", "seed"])]
+    hosts: Vec<SocketAddr>,
+    /// This machine's position among them, from 0.
+    #[arg(long, requires = "hosts")]
+    host: Option<usize>,
     #[command(subcommand)]
     benchmark: Benchmark,
 }
@@ -53,12 +64,16 @@ enum Benchmark {
     CatchUp(catch_up::Arguments),
     /// The same among any number of sites, with a backlog from every office.
     Fleet(catch_up::fleet::Arguments),
+    /// A working month of the whole firm in ten minutes, with voyages, an outage and an upgrade.
+    Month(month::Arguments),
     /// Catch-up at 20 to 1,000 Mbit/s, for each kind of work alone.
     FastLinks(fast_links::Arguments),
     /// Opens and saves of popular files on all nodes of one site, also as a node fails.
     FreshReads(fresh_reads::Arguments),
     /// Saves, opens and listings on one three-node site, against the disk that it runs on.
     Local(local::Arguments),
+    /// Everyday commands on a source tree, beside the plain disk, bindfs and GlusterFS. Or through Samba.
+    Mount(mount::Arguments),
     /// One node of three fails at peak load, and an empty one is rebuilt.
     Failover(failover::Arguments),
     /// The log alone: two replicas on real stores trade a long separation's entries, with no link or content.
@@ -79,23 +94,34 @@ enum Benchmark {
     Size(size::Arguments),
     /// Opens and saves all over trees of several sizes, side by side.
     Sizes(size::Stocks),
+    /// One machine's part of a benchmark, on the mount of a node that is running already. See `scripts/bench-machines`.
+    Client(client::Arguments),
     #[command(flatten)]
     Link(link::Benchmark),
 }
 
 /// What every benchmark is given.
+#[derive(Clone)]
 struct Run {
     hawser: PathBuf,
     seed: u64,
     system: System,
+    hosts: Option<Hosts>,
+}
+
+fn look_up(host: &str) -> std::io::Result<SocketAddr> {
+    host.to_socket_addrs()?.next().ok_or_else(|| std::io::Error::other("it has no address"))
 }
 
 fn main() -> anyhow::Result<()> {
-    let Arguments { hawser, seed, system, benchmark } = Arguments::parse();
+    let Arguments { hawser, seed, system, hosts, host, benchmark } = Arguments::parse();
+    let hosts = host.map(|here| Hosts { addresses: hosts, here });
     let hawser =
         hawser.map_or_else(|| std::env::current_exe().map(|exe| exe.with_file_name("hawser")), Ok)?;
     anyhow::ensure!(hawser.exists(), "{} is missing: run `cargo build --release`", hawser.display());
-    let run = Run { hawser: hawser.canonicalize()?, seed: seed.unwrap_or_else(rand::random), system };
+    let run = Run { hawser: hawser.canonicalize()?, seed: seed.unwrap_or_else(rand::random), system, hosts };
+    let spreads = matches!(benchmark, Benchmark::Fleet(_) | Benchmark::Link(link::Benchmark::Steady(_)));
+    anyhow::ensure!(host.is_none() || spreads && system == System::Hawser, "this runs on one machine only");
     let compares = matches!(
         benchmark,
         Benchmark::CatchUp(_) | Benchmark::Fleet(_) | Benchmark::FastLinks(_) | Benchmark::Link(_)
@@ -106,9 +132,11 @@ fn main() -> anyhow::Result<()> {
     match benchmark {
         Benchmark::CatchUp(arguments) => catch_up::run(&run, &arguments),
         Benchmark::Fleet(arguments) => catch_up::fleet::run(&run, &arguments),
+        Benchmark::Month(arguments) => month::run(&run, &arguments),
         Benchmark::FastLinks(arguments) => fast_links::run(&run, &arguments),
         Benchmark::FreshReads(arguments) => fresh_reads::run(&run, &arguments),
         Benchmark::Local(arguments) => local::run(&run, &arguments),
+        Benchmark::Mount(arguments) => mount::run(&run, &arguments),
         Benchmark::Failover(arguments) => failover::run(&run, &arguments),
         Benchmark::BigMove(arguments) => big_move::run(&run, &arguments),
         Benchmark::Replay(arguments) => replay::run(&run, &arguments),
@@ -119,6 +147,7 @@ fn main() -> anyhow::Result<()> {
         Benchmark::Transfer(arguments) => transfer::run(&run, &arguments),
         Benchmark::Sizes(stocks) => size::compare(&run, &stocks),
         Benchmark::Size(arguments) => size::run(&run, &arguments),
+        Benchmark::Client(arguments) => client::run(run.seed, arguments),
         Benchmark::Link(benchmark) => benchmark.run(&run),
     }
 }

@@ -1,8 +1,10 @@
 //! Timing, and what is read from outside a node.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant};
-use std::{fmt, thread};
+use std::{fmt, fs, io, thread};
 
 use anyhow::{Context, Result, ensure};
 use hawser_lab::Lab;
@@ -12,6 +14,10 @@ use hawser_lab::Lab;
 pub struct Latencies(Vec<Duration>);
 
 impl Latencies {
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     /// Times one more call.
     pub fn time<T>(&mut self, call: impl FnOnce() -> T) -> T {
         let start = Instant::now();
@@ -63,21 +69,48 @@ pub fn peak_memory_mb(lab: &Lab, site: &str) -> Result<u64> {
 
 /// The most memory that a process has had resident, in MB.
 pub fn peak_memory_of(pid: u32) -> Result<u64> {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("no VmHWM")?;
-    Ok(line.trim().trim_end_matches(" kB").parse::<u64>()? * 1024 / 1_000_000)
+    Ok(process_figure(pid, "VmHWM")? * 1024 / 1_000_000)
+}
+
+/// One number of `/proc/PID/status`. Sizes are in KiB.
+pub fn process_figure(pid: u32, name: &str) -> Result<u64> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
+    let line = status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
+    Ok(line.with_context(|| format!("no {name}"))?.trim().trim_end_matches(" kB").parse()?)
+}
+
+/// The disk taken by the files under `path` that count. They come and go while they are counted.
+pub fn megabytes(path: &Path, counts: &dyn Fn(&Path) -> bool) -> f64 {
+    let size = || -> io::Result<f64> {
+        let metadata = fs::symlink_metadata(path)?;
+        if metadata.is_dir() {
+            return Ok(fs::read_dir(path)?.flatten().map(|entry| megabytes(&entry.path(), counts)).sum());
+        }
+        Ok(if counts(path) { metadata.blocks() as f64 * 512e-6 } else { 0.0 })
+    };
+    size().unwrap_or(0.0)
+}
+
+/// How many committed entries a site has not yet reclaimed.
+pub fn commits_kept(lab: &Lab, at: &str) -> Result<u64> {
+    let status = lab.status(at)?;
+    Ok(status.committed_csn - status.raw["truncated_csn"].as_u64().context("no truncated_csn")?)
 }
 
 /// The processor time that a site's nodes have used since they started, in seconds. Unlike the time that
 /// they took, it depends little on what else the machine is doing.
 pub fn processor_seconds(lab: &Lab, site: &str) -> Result<f64> {
-    let ticks = |node: &String| {
-        let pid = lab.pid(node).with_context(|| format!("{node} is not running"))?;
-        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
-        let user_and_system = stat.rsplit(") ").next().unwrap_or_default().split(' ').skip(11).take(2);
-        anyhow::Ok(user_and_system.map(str::parse::<f64>).sum::<Result<f64, _>>()?)
+    let seconds = |node: &String| {
+        processor_seconds_of(lab.pid(node).with_context(|| format!("{node} is not running"))?)
     };
-    Ok(lab.nodes(site).iter().map(ticks).sum::<Result<f64>>()? / 100.0)
+    lab.nodes(site).iter().map(seconds).sum()
+}
+
+/// The same for one process.
+pub fn processor_seconds_of(pid: u32) -> Result<f64> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat"))?;
+    let user_and_system = stat.rsplit(") ").next().unwrap_or_default().split(' ').skip(11).take(2);
+    Ok(user_and_system.map(str::parse::<f64>).sum::<Result<f64, _>>()? / 100.0)
 }
 
 /// What a site's nodes have spent. Like [`processor_seconds`], it depends little on the machine's load.
@@ -89,15 +122,15 @@ pub struct Spent {
 
 impl Spent {
     pub fn so_far(lab: &Lab, site: &str) -> Result<Self> {
-        let of_thread = |thread: std::fs::DirEntry| {
-            let status = std::fs::read_to_string(thread.path().join("status")).ok()?;
+        let of_thread = |thread: fs::DirEntry| {
+            let status = fs::read_to_string(thread.path().join("status")).ok()?;
             let count = status.lines().find_map(|line| line.strip_prefix("voluntary_ctxt_switches:"))?;
             Some((thread.path(), count.trim().parse().ok()?))
         };
         let mut sleeps = std::collections::HashMap::new();
         for node in lab.nodes(site) {
             let pid = lab.pid(&node).with_context(|| format!("{node} is not running"))?;
-            sleeps.extend(std::fs::read_dir(format!("/proc/{pid}/task"))?.flatten().filter_map(of_thread));
+            sleeps.extend(fs::read_dir(format!("/proc/{pid}/task"))?.flatten().filter_map(of_thread));
         }
         Ok(Self { seconds: processor_seconds(lab, site)?, sleeps })
     }
@@ -148,13 +181,21 @@ pub fn at_least<T: PartialOrd + fmt::Display>(figure: T, target: T) -> String {
 pub fn set_apart(lab: &Lab) -> Result<()> {
     let (cpus, nodes) = (processors()?, all_nodes(lab).len());
     ensure!(cpus.len() >= nodes, "{nodes} nodes cannot be set apart on {} processors", cpus.len());
-    assign(lab, cpus.chunks(cpus.len() / nodes))
+    assign(lab, &all_nodes(lab), cpus.chunks(cpus.len() / nodes))
 }
 
-/// Keeps each node to `most` processors, which it shares with others only if there are too few.
-pub fn confine(lab: &Lab, most: usize) -> Result<()> {
+/// Keeps each node to `most` processors. The leaders of the `busy` sites share theirs only if there are too few.
+pub fn confine(lab: &Lab, most: usize, busy: &[&str]) -> Result<()> {
     let cpus = processors()?;
-    if cpus.len() > most { assign(lab, cpus.chunks_exact(most).cycle()) } else { Ok(()) }
+    if cpus.len() <= most {
+        return Ok(());
+    }
+    let leaders = busy.iter().map(|site| lab.leader(site)).collect::<Result<Vec<_>, _>>()?;
+    let others = Vec::from_iter(all_nodes(lab).into_iter().filter(|node| !leaders.contains(node)));
+    let shares = cpus.chunks_exact(most);
+    assign(lab, &leaders, shares.clone().cycle())?;
+    let taken = if shares.len() > leaders.len() { leaders.len() } else { 0 };
+    assign(lab, &others, shares.skip(taken).cycle())
 }
 
 fn processors() -> Result<Vec<usize>> {
@@ -166,8 +207,8 @@ fn all_nodes(lab: &Lab) -> Vec<String> {
     lab.sites().iter().flat_map(|site| lab.nodes(site)).collect()
 }
 
-fn assign<'a>(lab: &Lab, shares: impl Iterator<Item = &'a [usize]>) -> Result<()> {
-    for (node, cpus) in all_nodes(lab).iter().zip(shares) {
+fn assign<'a>(lab: &Lab, nodes: &[String], shares: impl Iterator<Item = &'a [usize]>) -> Result<()> {
+    for (node, cpus) in nodes.iter().zip(shares) {
         let pid = lab.pid(node).with_context(|| format!("{node} is not running"))?;
         let list = Vec::from_iter(cpus.iter().map(usize::to_string)).join(",");
         let done = Command::new("taskset").args(["-acp", &list, &pid.to_string()]).output()?;

@@ -47,6 +47,13 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
         io.lines().find_map(|line| line.strip_prefix("wchar: ")).context("no wchar")?.parse()?;
     println!("{} bytes written for each", written / archive.files());
     report(lab, "shore", archive.files())?;
+    for which in ["first", "second"] {
+        let start = Instant::now();
+        // An older release has no such command.
+        if lab.hawser("shore", &["usage"])?.status.success() {
+            println!("{:.2} s for the {which} `hawser usage`", start.elapsed().as_secs_f64());
+        }
+    }
     lab.stop("shore")?;
     if let Some(stock) = &arguments.stock {
         copy_stopped(&data, &stock.join("data"))?;
@@ -128,7 +135,7 @@ fn copy_stopped(from: &Path, to: &Path) -> Result<()> {
 }
 
 /// Of a running node, whose files come and go.
-fn disk_bytes(path: &Path) -> u64 {
+pub fn disk_bytes(path: &Path) -> u64 {
     let inside = fs::read_dir(path).into_iter().flatten().flatten().map(|entry| disk_bytes(&entry.path()));
     path.metadata().map_or(0, |file| file.blocks() * 512) + inside.sum::<u64>()
 }

@@ -1,16 +1,15 @@
 //! The same files are saved many times over. Disk and memory must level off.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use std::{fs, io, thread};
+use std::{fs, thread};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use hawser_lab::{Lab, Site};
 
 use crate::Run;
 use crate::files;
-use crate::measure::{Latencies, each_at_once};
+use crate::measure::{Latencies, commits_kept, each_at_once, megabytes, process_figure};
 use crate::testbed::Testbed;
 use crate::workload::Writer;
 
@@ -41,8 +40,7 @@ pub struct Arguments {
 
 pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     let bed = Testbed::start_in_port(run, SITES.map(Site::new).into())?;
-    let set = bed.lab.hawser(SITES[0], &["retention", &arguments.retention, "--yes"])?;
-    ensure!(set.status.success(), "cannot set the retention: {}", String::from_utf8_lossy(&set.stderr));
+    bed.order(SITES[0], &["retention", &arguments.retention, "--yes"])?;
     bed.deliver_all()?;
     let writer = Writer::new(run.seed);
     let bytes = |file: u64, round: u64| writer.content(round << 32 | file, arguments.bytes, true);
@@ -86,8 +84,7 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
 }
 
 fn sizes(lab: &Lab, site: &str) -> Result<String> {
-    let (status, data) = (lab.status(site)?, lab.data_dir(site));
-    let kept = status.committed_csn - status.raw["truncated_csn"].as_u64().context("no truncated_csn")?;
+    let (kept, data) = (commits_kept(lab, site)?, lab.data_dir(site));
     let is_journal = |path: &Path| path.extension().is_some_and(|extension| extension == "jnl");
     let [tables, journal, content] = [
         megabytes(&data.join("rows"), &|path| !is_journal(path)),
@@ -95,20 +92,6 @@ fn sizes(lab: &Lab, site: &str) -> Result<String> {
         megabytes(&data.join("content/packs"), &|_| true),
     ];
     let pid = lab.pid(&lab.nodes(site)[0]).context("the node is not running")?;
-    let process = fs::read_to_string(format!("/proc/{pid}/status"))?;
-    let resident = process.lines().find_map(|line| line.strip_prefix("VmRSS:")).context("no VmRSS")?;
-    let memory = resident.trim().trim_end_matches(" kB").parse::<f64>()? * 1024e-6;
+    let memory = process_figure(pid, "VmRSS")? as f64 * 1024e-6;
     Ok(format!("{kept}\t{tables:.1}\t{journal:.1}\t{content:.1}\t{memory:.0}"))
-}
-
-/// Files come and go while they are counted.
-fn megabytes(path: &Path, counts: &dyn Fn(&Path) -> bool) -> f64 {
-    let size = || -> io::Result<f64> {
-        let metadata = fs::symlink_metadata(path)?;
-        if metadata.is_dir() {
-            return Ok(fs::read_dir(path)?.flatten().map(|entry| megabytes(&entry.path(), counts)).sum());
-        }
-        Ok(if counts(path) { metadata.blocks() as f64 * 512e-6 } else { 0.0 })
-    };
-    size().unwrap_or(0.0)
 }

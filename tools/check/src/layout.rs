@@ -317,17 +317,20 @@ pub fn unique_number(path: &str) -> Option<u32> {
 }
 
 /// What all versions of one file have in common, whatever they are called now: a document's
-/// directory, or a unique name. Files in `tree/` whose names may clash count as one.
+/// directory, the path of a dial or a log, or a unique name. Files in `tree/` whose names may clash count as one.
 pub fn file_key(path: &str) -> &str {
     match Area::of(path) {
-        _ if let Some((dial, _)) = Dial::around(path) => {
-            dial.split_once(CONFLICT).map_or(dial, |(name, _)| name)
-        }
+        _ if let Some((dial, _)) = Dial::around(path) => before_conflict(dial),
+        _ if is_open_log(before_conflict(path)) => before_conflict(path),
         Area::Own(_) | Area::Shared | Area::Disputed | Area::Archive => parent_of(path),
         Area::Tree if unique_number(path).is_some() => &name_of(path)[..9],
         Area::Tree => "tree",
         Area::Homes | Area::Fuzz | Area::Other => path,
     }
+}
+
+fn before_conflict(path: &str) -> &str {
+    path.split_once(CONFLICT).map_or(path, |(name, _)| name)
 }
 
 /// Whether Hawser gave this name to a conflict copy.

@@ -7,6 +7,7 @@ import os
 import signal
 import sys
 import time
+from pathlib import Path
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
 
@@ -167,6 +168,73 @@ new MutationObserver((_, observer) => {
 """
 
 
+def press(label, asks=False):
+    path = f"//button[. = '{label}' and not(@disabled)]"
+    until(lambda: browser.execute_script(PRESS, path, asks), label)
+
+
+# In one step, since a button may be redrawn or begin to rest at any moment.
+PRESS = """
+const button = document.evaluate(arguments[0], document, null, XPathResult.FIRST_ORDERED_NODE_TYPE).singleNodeValue;
+let hasAsked = false;
+window.confirm = () => (hasAsked = true);
+button?.scrollIntoView();
+button?.click();
+if (button && hasAsked !== arguments[1]) throw new Error("it should ask first, or should not");
+return Boolean(button);
+"""
+
+
+def field(label):
+    return until(lambda: browser.find_elements(By.CSS_SELECTOR, f"input[aria-label^='{label}']"), label)[0]
+
+
+def fill(label, value, submit=True):
+    script = "arguments[0].value = arguments[1]; arguments[2] && arguments[0].form.requestSubmit(); return true"
+    until(lambda: browser.execute_script(script, field(label), value, submit), label)
+
+
+def crowd():
+    browser.get(address)
+    until(lambda: row("terne")[6:7] == ["2 of 3"] and row("skarv")[6:7] == ["1 of 1"], "the sites' own word")
+    assert until(lambda: browser.find_element(By.CSS_SELECTOR, ".sites td").text, "the worst") == "terne"
+    assert until(lambda: row("terne"), "the site")[7].endswith("%")
+    browser.execute_script("(window.link = document.querySelector('main a')).focus()")
+    until(lambda: browser.execute_script("return !link.isConnected"), "a redraw")
+    assert browser.execute_script("return document.activeElement.href === link.href")
+
+    browser.get(f"{home}#files/parts")
+    fill("Go to names", "bolt-150")
+    until(lambda: "bolt-149" not in text() and "bolt-101" not in text() and "bolt-150" in text(), "the name that was typed")
+
+    click("Conflicts")
+    see("1 to 100 of 130")
+    click("Next page")
+    see("101 to 130 of 130")
+    fill("Search", "BOLT-22 Skarv")
+    see("Select all 10", "root at bergen", "root at skarv", "7 B", "8 B")
+    picture("search")
+    browser.execute_cdp_cmd("Browser.setDownloadBehavior", {"behavior": "allow", "downloadPath": str(Path.home() / "saved")})
+    for side in ["original", "copy"]:
+        press(f"Download the {side}")
+    saved = Path.home() / "saved"
+    whole = until(lambda: len(files := [*saved.glob("bolt-22?"), *saved.glob("*)")]) == 2 and files, "the downloads")
+    assert [file.read_text() for file in whole] == ["ashore\n", "onboard\n"]
+    press("Select all 10")
+    see("10 selected")
+    press("Keep the copy", asks=True)
+    see("Settled 10.", "None matches")
+
+    browser.get(f"{home}#history/plans")
+    fill("Time", (Path.home() / "before").read_text().strip(), submit=False)
+    press("Show what would change")
+    see("1 to bring back, 1 to change, 0 to remove")
+    picture("going-back")
+    press("Go back", asks=True)
+    until(lambda: "Restored plans (2 items)" in browser.find_element(By.ID, "notice").text, "the outcome")
+    assert browser.execute_script("const box = notice.getBoundingClientRect(); return box.top >= 0 && box.bottom <= innerHeight")
+
+
 def status_of(path, headers={}, body=None):
     try:
         return urlopen(Request(home + path, body, headers)).status
@@ -177,11 +245,14 @@ def status_of(path, headers={}, body=None):
 
 def stranger():
     for path, body in [("status", None), ("samples", None), ("conflicts", None), ("files/", None),
-                       ("history/secret", None), ("restores", None), ("resolve", b"{}"), ("restore/secret", b"{}")]:
+                       ("history/secret", None), ("jobs", None), ("sites", None), ("conflicts/0/copy", None), ("go-back/", b"{}"),
+                       ("resolve", b"{}"), ("restore/secret", b"{}")]:
         for headers in [{}, {"Authorization": "Bearer "}, {"Authorization": f"Bearer {key[::-1]}"}, {"Cookie": f"key={key}"}]:
             assert status_of(f"api/{path}?key={key}", headers, body) == 401, (path, headers)
     signed = {"Authorization": f"Bearer {key}"}
     assert [status_of(f"api/files/{path}", signed) for path in ["", "%2e%2e", "a%2Fb", "missing"]] == [200, 400, 400, 409]
+    misspelt = b'{"at": 0, "user": "nobody"}'
+    assert status_of("api/go-back/", {**signed, "Content-Type": "application/json"}, misspelt) == 422
     assert (status_of("health"), status_of("metrics")) == (200, 200)
 
     browser.get(f"{home}#files")
@@ -198,7 +269,7 @@ for flag in ["headless=new", "no-sandbox", "disable-gpu", "disable-background-ne
     options.add_argument(f"--{flag}")
 with webdriver.Chrome(options=options, service=Service("/usr/bin/chromedriver")) as browser:
     try:
-        {it.__name__: it for it in [work, absent, cut_off, paused, reload, double_click, stranger]}[scene]()
+        {it.__name__: it for it in [work, absent, cut_off, paused, reload, double_click, stranger, crowd]}[scene]()
     except Exception:
         print(text(), browser.get_log("browser"), file=sys.stderr)
         raise

@@ -212,7 +212,7 @@ impl Lab {
             let seconds = format!("{:.3}", timeout.as_secs_f64() + 0.001);
             command.args(["timeout", "--foreground", "--signal=KILL", &seconds]);
         }
-        command.arg(program);
+        command.arg(node.program.lock().as_ref().unwrap_or(program));
         Ok(command)
     }
 }

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use crate::clock::{self, Clock};
 use crate::disk::Disk;
 use crate::error::{Doing, Error, Result};
+use crate::hosts::{Hosts, Table};
 use crate::janitor::Workspace;
 use crate::launcher::Launcher;
 use crate::net::{Group, NameServer, Network, host_name};
@@ -32,6 +33,8 @@ pub struct Options {
     pub env: Vec<(String, String)>,
     /// Decides which packets are lost, and the rates in low orbit.
     pub seed: u64,
+    /// Spreads the sites over several real machines.
+    pub hosts: Option<Hosts>,
     // Gains, for root, the lab that a user without privileges gets; there is no figure for that. Off because
     // links can then be neither shaped nor cut. Turn it on to test that fallback. See journal/lab-shaping.md
     // and journal/fresh-machine.md.
@@ -62,6 +65,7 @@ pub struct Lab {
     /// `None` on loopback.
     pub(crate) network: Option<Network>,
     pub(crate) name_server: Option<NameServer>,
+    pub(crate) table: Option<Table>,
     pub(crate) launcher: Launcher,
     pub(crate) s3_gateway: parking_lot::Mutex<Option<Child>>,
     workspace: Workspace,
@@ -76,6 +80,10 @@ impl Lab {
         if let Some(program) = &mut options.hawser {
             *program = fs::canonicalize(&program).doing(format_args!("find {}", program.display()))?;
         }
+        if options.hosts.as_ref().is_some_and(|hosts| hosts.addresses.len() > topology.sites.len()) {
+            return Err(Error::Invalid("there are more hosts than sites".into()));
+        }
+        let table = options.hosts.as_ref().map(Table::join).transpose()?;
         let launcher = Launcher::start();
         let workspace = Workspace::claim(options.dir.as_deref(), &launcher)?;
         let network = network_if_permitted(topology, &options);
@@ -92,6 +100,7 @@ impl Lab {
             nodes: vec![],
             network,
             name_server: None,
+            table,
             launcher,
             s3_gateway: None.into(),
             workspace,
@@ -147,6 +156,7 @@ impl Lab {
                         .transpose()?,
                     member: AtomicBool::new(index < plan.nodes),
                     process: Default::default(),
+                    program: Default::default(),
                     name,
                 });
             }
@@ -288,11 +298,12 @@ impl Drop for Lab {
 }
 
 fn network_if_permitted(topology: &Topology, options: &Options) -> Option<Network> {
-    let reason = match (!options.unshaped).then(|| Network::create(topology, options.seed)) {
-        Some(Ok(network)) => return Some(network),
-        Some(Err(error)) => format!("network namespaces and /dev/net/tun need root: {error}"),
-        None => "as asked".into(),
-    };
+    let reason =
+        match (!options.unshaped).then(|| Network::create(topology, options.seed, options.hosts.as_ref())) {
+            Some(Ok(network)) => return Some(network),
+            Some(Err(error)) => format!("network namespaces and /dev/net/tun need root: {error}"),
+            None => "as asked".into(),
+        };
     eprintln!("lab: running UNSHAPED on loopback, with no rate, delay, loss or cuts ({reason})");
     None
 }

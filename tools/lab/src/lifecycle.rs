@@ -19,12 +19,24 @@ impl Lab {
         let data = founder.disk.data();
         let mut init = vec!["init", "--data", path_str(&data)?, "--site", primary, "--listen", &listen];
         init.extend(self.topology.case_insensitive.then_some("--case-insensitive"));
-        self.ask(founder, &init, PATIENCE)?;
-        self.start(&founder.name)?;
+        let mut invitations = Vec::new();
+        if self.is_here(primary) {
+            self.ask(founder, &init, PATIENCE)?;
+            self.start(&founder.name)?;
+            for site in self.sites().into_iter().filter(|site| !self.is_here(site)) {
+                invitations.push((self.invite(self.first(&site))?, site));
+            }
+        }
+        let invitations = self.gather("invitations", invitations)?.concat();
 
         // Sites form side by side, each one node at a time.
-        let form = |site: &String| self.nodes(site).iter().try_for_each(|node| self.start(node));
-        let sites = self.sites();
+        let form = |site: &String| {
+            if let Some((token, _)) = invitations.iter().find(|(_, invited)| invited == site) {
+                self.enrol(self.first(site), token, None)?;
+            }
+            self.nodes(site).iter().try_for_each(|node| self.start(node))
+        };
+        let sites = self.sites_here();
         thread::scope(|scope| {
             let forming: Vec<_> = sites.iter().map(|site| scope.spawn(|| form(site))).collect();
             forming.into_iter().try_for_each(|site| site.join().expect("forming a site does not panic"))
@@ -40,7 +52,7 @@ impl Lab {
         nodes.sort_by_key(|node| node.disk.is_blank());
         for node in nodes {
             if node.disk.is_blank() {
-                self.enrol(node, None)?;
+                self.enrol(node, &self.invite(node)?, None)?;
             }
             let mut serve = self.hawser_command(node, None)?;
             serve.args(["serve", "--data"]).arg(node.disk.data()).arg("--mount").arg(&node.mount);
@@ -51,14 +63,20 @@ impl Lab {
         Ok(())
     }
 
-    /// Has a node with an empty disk join from a seed, without starting it.
-    pub fn join_from_seed(&self, node: &str, seed: &std::path::Path) -> Result<()> {
-        self.enrol(self.first(node), Some(path_str(seed)?))
+    /// Gives a node, or all of a site's, another program. As with a package, one that is running goes on with the old.
+    pub fn install(&self, who: &str, program: &std::path::Path) -> Result<()> {
+        self.nodes[self.group(who)?].iter().for_each(|node| *node.program.lock() = Some(program.to_owned()));
+        Ok(())
     }
 
-    fn enrol(&self, node: &Node, seed: Option<&str>) -> Result<()> {
+    /// Has a node with an empty disk join from a seed, without starting it.
+    pub fn join_from_seed(&self, node: &str, seed: &std::path::Path) -> Result<()> {
+        self.enrol(self.first(node), &self.invite(self.first(node))?, Some(path_str(seed)?))
+    }
+
+    fn invite(&self, node: &Node) -> Result<String> {
         let site = &self.topology.sites[node.site].name;
-        let token = retry(&format!("an invitation for {}", node.name), PATIENCE, || {
+        retry(&format!("an invitation for {}", node.name), PATIENCE, || {
             let neighbours = self.nodes.iter().filter(|other| other.site == node.site);
             let primary = self.nodes.iter().filter(|other| other.site == 0 && node.site != 0);
             let mut answer = Err(Error::Invalid("no node that could invite it is running".into()));
@@ -66,7 +84,10 @@ impl Lab {
                 answer = answer.or_else(|_| self.ask(sponsor, &["invite", "--site", site], PATIENCE / 4));
             }
             answer
-        })?;
+        })
+    }
+
+    fn enrol(&self, node: &Node, token: &str, seed: Option<&str>) -> Result<()> {
         let (data, listen) = (node.disk.data(), node.listen.clone());
         let mut join = vec!["join", "--data", path_str(&data)?, "--listen", &listen, "--token", token.trim()];
         let is_lost = self.nodes.iter().filter(|other| other.site == node.site).all(|it| it.disk.is_blank());

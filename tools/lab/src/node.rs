@@ -33,6 +33,8 @@ pub struct Node {
     /// False for a spare until it has joined.
     pub member: AtomicBool,
     pub process: Mutex<Process>,
+    /// What it runs, if not the lab's own program.
+    pub program: Mutex<Option<PathBuf>>,
 }
 
 #[derive(Default)]

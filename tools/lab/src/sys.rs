@@ -52,6 +52,16 @@ pub fn wait_readable<F: AsRawFd>(files: &[F], timeout: Duration) -> Vec<usize> {
     (0..watched.len()).filter(|&index| watched[index].revents & libc::POLLIN != 0).collect()
 }
 
+/// Sizes both of a socket's buffers, beyond the limit for ordinary users.
+pub fn set_buffers(socket: &impl AsRawFd, bytes: i32) -> io::Result<()> {
+    [libc::SO_RCVBUFFORCE, libc::SO_SNDBUFFORCE].into_iter().try_for_each(|option| {
+        // SAFETY: the call reads one `i32`.
+        check(unsafe {
+            libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, option, (&raw const bytes).cast(), 4)
+        })
+    })
+}
+
 /// Lets this thread run ahead of all ordinary ones.
 pub fn run_in_real_time() -> io::Result<()> {
     // SAFETY: all zeroes is a valid `sched_param`, and the call only reads it.

@@ -166,7 +166,8 @@ impl Site {
         Self { bucket: true, ..self }
     }
 
-    pub(crate) fn link_schedule(&self, seed: u64) -> Schedule {
+    /// Its link, in whichever of the three ways that was given.
+    pub fn link_schedule(&self, seed: u64) -> Schedule {
         let profile = self.profile.map(|profile| profile.schedule(seed));
         profile.or_else(|| self.schedule.clone()).unwrap_or_else(|| self.link.into())
     }

@@ -59,6 +59,10 @@ pub enum Step {
 
     /// A link comes up, or starts to carry both ways again.
     Connect(SiteIndex, SiteIndex),
+    /// The first site takes the second for its hub, until its gateway changes.
+    Hub(SiteIndex, SiteIndex),
+    /// Likewise for its feeder.
+    Feeder(SiteIndex, SiteIndex),
     /// A link breaks, and what was on it is lost.
     Cut(SiteIndex, SiteIndex),
     /// The second site stops hearing the first, and neither is told.
@@ -73,6 +77,11 @@ pub enum Step {
     Talk(SiteIndex, SiteIndex),
     /// Two sites talk, trade all bytes that they can, and part.
     Meet(SiteIndex, SiteIndex),
+
+    /// The first site previews to the second its change that is so many from the latest, with the bytes or without.
+    Preview(SiteIndex, SiteIndex, usize, bool),
+    /// A site stops waiting for the entries of what it has seen early and worked on.
+    GiveUp(SiteIndex),
 
     /// The first site fetches from the second those of its wants that the mask has bits for.
     Fetch(SiteIndex, SiteIndex, u8),
@@ -120,6 +129,10 @@ pub enum Step {
     /// Whoever is the primary retires a site that works on, and trades with those that have not heard.
     /// It is destroyed when the fleet settles.
     Expel(SiteIndex),
+    /// Whoever is the primary revokes a site's keys. It works on, and trades with those that have not heard.
+    Revoke(SiteIndex),
+    /// A site that has been revoked restarts with its new keys. Each does when the fleet settles.
+    Rekey(SiteIndex),
 
     /// All files are closed, all faults end, and the fleet runs until it is quiet.
     Settle,
@@ -130,6 +143,8 @@ pub enum Step {
 pub enum Act {
     /// Makes a directory.
     Mkdir(Path),
+    /// Makes a directory in which this group has all rights, whether or not the user is in it.
+    MkdirFor(Path, u32),
     /// Makes a symbolic link with the given target.
     Symlink(Path, Text),
     /// Makes a named pipe.
@@ -172,6 +187,8 @@ pub enum Act {
     Release,
     /// `Open`, `Close` and `Release`.
     Write(Path, Text),
+    /// Appends to a file without reading it, and calls `fsync`. What no longer fits in a [`Text`] is dropped from its start.
+    Append(Path, Text),
 }
 
 /// A fleet and what happens to it. As text it is one line for each, in RON.
@@ -189,7 +206,8 @@ impl Step {
         use Step::*;
         match *self {
             Connect(a, b) | Cut(a, b) | Mute(a, b) | Deliver(a, b, _) | Repeat(a, b) => vec![a, b],
-            Talk(a, b) | Meet(a, b) | Fetch(a, b, _) => vec![a, b],
+            Talk(a, b) | Meet(a, b) | Fetch(a, b, _) | Preview(a, b, ..) => vec![a, b],
+            GiveUp(site) | Revoke(site) | Rekey(site) => vec![site],
             Do(site, ..) | Wait(site, _) | Seal(site) | Reingest(site, _) | NodeDies(site, _) => vec![site],
             Lock(site, _) | Unlock(site) | Stall(site, _) | Resume(site) | Expel(site) => vec![site],
             Tidy(site, _) | Land(site) | Reclaim(site) | DiskFull(site) | NewLeader(site) | Restart(site) => {

@@ -146,7 +146,7 @@ pub fn signed(signer: SiteIndex, entries: Vec<Entry>) -> Batch {
         (View::new(&FLEET[LIAR].rows).genesis().fleet, entries.last().map_or(lie_id(0), |last| last.id));
     let signature = signing_key(signer).sign(&codec::encode(&("hawser log", fleet, 0u8, last, chain)));
     let signature = Signature([*signature.r_bytes(), *signature.s_bytes()]);
-    Batch { commits: None, tentative: vec![Run { entries, signature, salvage: None }] }
+    Batch { commits: None, tentative: vec![Run { entries, signature, salvage: None, endorsement: None }] }
 }
 
 /// Real messages and entries, encoded, for a fuzzer to start from.

@@ -24,7 +24,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use check::{Checked, Promise, Violation};
 use generate::Generator;
-pub use generate::LATER_SEEDS;
+pub use generate::{
+    APPEND_SEEDS, FEEDER_SEEDS, GROUP_SEEDS, HUB_SEEDS, LATER_SEEDS, PREVIEW_SEEDS, REVISION_SEEDS,
+    THEFT_SEEDS,
+};
 use history::History;
 use life::{TIME_LIMIT, live};
 pub use metered::Metered;

@@ -6,6 +6,7 @@ mod files;
 mod reclaiming;
 mod recovery;
 mod transfer;
+mod whole_packs;
 
 use std::fs;
 use std::path::{Path, PathBuf};

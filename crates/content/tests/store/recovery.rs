@@ -152,11 +152,24 @@ fn damage_is_found_in_a_file_that_several_threads_read() {
     let content = store.save(&noise(8, 65 * MIB)).unwrap().content;
     store.sync().unwrap();
     assert_eq!(store.find_damage_in(content).unwrap(), []);
-    let pack = packs(dir.path()).remove(0);
-    (1..=6).for_each(|n| flip(&pack, n * 300 * KIB));
+    for pack in &packs(dir.path())[..3] {
+        (1..=3).for_each(|n| flip(pack, n * 300 * KIB));
+    }
     let mut found = store.find_damage_in(content).unwrap();
     found.sort();
-    assert_eq!((found.len(), found), (6, store.verify(content).unwrap()));
+    assert_eq!((found.len(), found), (9, store.verify(content).unwrap()));
+}
+
+#[test]
+fn what_a_large_file_that_has_just_come_shares_with_an_older_one_is_read() {
+    let ((_a, from), (dir, store)) = (new_store(), new_store());
+    let bytes = noise(8, 65 * MIB);
+    let (content, _older) = (from.save(&bytes).unwrap().content, store.save(&bytes[..MIB]).unwrap());
+    let mut assembly = Assembly::new(&store, content, Purpose::Incoming).unwrap();
+    feed(&mut assembly, &from, usize::MAX);
+    let _pin = assembly.finish();
+    flip(&packs(dir.path())[0], 300 * KIB);
+    assert_eq!(store.find_damage_in(content).unwrap().len(), 1);
 }
 
 #[test]

@@ -23,10 +23,15 @@ pub struct Packer {
 }
 
 impl Packer {
+    /// For a stream whose text so far ends with `history`.
+    pub fn after(history: &[u8]) -> Self {
+        Self { history: history[history.len().saturating_sub(WINDOW)..].to_vec() }
+    }
+
     pub fn pack(&mut self, piece: &Piece, text: &[u8]) -> Option<Vec<u8>> {
         let history = if piece.is_first { &[][..] } else { &self.history };
         let (start, text) = (history.len(), [history, text].concat());
-        self.history = text[text.len().saturating_sub(WINDOW)..].to_vec();
+        *self = Self::after(&text);
         guarded(|| piece.corrections.pack(&text, start))
     }
 }
@@ -42,7 +47,8 @@ pub struct Unpacked {
 
 /// Each call's `input` starts after all that earlier pieces have used.
 pub struct Unpacker {
-    inflater: Inflater,
+    /// Made at first use.
+    inflater: Option<Inflater>,
     checker: Packer,
     /// How many bits of the next byte belong to the piece before.
     skipped: u8,
@@ -50,13 +56,18 @@ pub struct Unpacker {
 }
 
 impl Unpacker {
-    pub fn new() -> Self {
-        Self { inflater: Inflater::new(), checker: Packer::default(), skipped: 0, has_ended: false }
+    /// The stream's text so far ends with `history`.
+    pub fn new(history: &[u8], skipped: u8) -> Self {
+        Self { inflater: None, checker: Packer::after(history), skipped: skipped % 8, has_ended: false }
     }
 
     pub fn next_text(&mut self, input: &[u8]) -> Option<Unpacked> {
         let (mut text, mut rest) = (Vec::new(), Some(input).filter(|_| !self.has_ended)?);
-        self.has_ended = self.inflater.inflate(&mut rest, &mut text, PIECE_BYTES) != Stop::More;
+        if self.inflater.is_none() {
+            let first = *rest.split_off_first()?;
+            self.inflater.insert(Inflater::new()).resume(&self.checker.history, first, self.skipped);
+        }
+        self.has_ended = self.inflater.as_mut()?.inflate(&mut rest, &mut text, PIECE_BYTES) != Stop::More;
         (!text.is_empty()).then(|| Unpacked { text, piece: None, used: input.len() - rest.len() })
     }
 

@@ -10,6 +10,7 @@ mod writers;
 pub mod zlib;
 
 use corrections::{Corrections, Parsed};
+pub use matcher::WINDOW;
 use writers::WRITERS;
 use zlib::{Deflater, Settings};
 

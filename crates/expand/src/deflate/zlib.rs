@@ -90,6 +90,26 @@ impl Inflater {
         unsafe { z::inflateReset(&mut *self.0) };
     }
 
+    /// Goes on after `history`, with the bits of `byte` that are not `skipped`.
+    pub fn resume(&mut self, history: &[u8], byte: u8, skipped: u8) {
+        let (length, skipped) = (history.len().min(super::WINDOW) as c_uint, c_int::from(skipped % 8));
+        // SAFETY: the stream was initialised, and zlib copies no more than `history` has.
+        unsafe {
+            z::inflateSetDictionary(&mut *self.0, history.as_ptr(), length);
+            z::inflatePrime(&mut *self.0, 8 - skipped, c_int::from(byte) >> skipped);
+        }
+    }
+
+    /// Appends a little to `text`. If another block begins there, also says how many of the bits that were read are its.
+    pub fn inflate_block(&mut self, input: &mut &[u8], text: &mut Vec<u8>) -> (Stop, Option<u8>) {
+        let stop = match step(&mut self.0, z::inflate, z::Z_BLOCK, input, text).0 {
+            z::Z_STREAM_END => Stop::End,
+            z::Z_OK | z::Z_BUF_ERROR => Stop::More,
+            _ => Stop::Invalid,
+        };
+        (stop, (self.0.data_type & !7 == 128).then_some(self.0.data_type as u8 & 7))
+    }
+
     /// Appends to `text` until it is at least `limit` long.
     pub fn inflate(&mut self, input: &mut &[u8], text: &mut Vec<u8>, limit: usize) -> Stop {
         while text.len() < limit {

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::sync::Mutex;
 
-use hawser_expand::{Kept, Streams, base, limits, list, rebuild};
+use hawser_expand::{Entrance, Kept, Streams, base, limits, list, rebuild, survey};
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 
@@ -24,6 +24,18 @@ fn damaged(bytes: &[u8], random: &mut ChaCha8Rng) -> Vec<u8> {
         }
     }
     bytes
+}
+
+fn assert_spans_come_back(file: &[u8]) {
+    let mut end = file.len();
+    for span in survey(file, file.len() as u64).unwrap().iter().rev() {
+        let start = span.entrance.offset as usize;
+        let (part, mut form, mut rebuilt) = (&file[start..end], Vec::new(), Vec::new());
+        span.entrance.expand(part, &Streams::default(), &mut form).unwrap();
+        rebuild(&form[..], part.len() as u64, &mut rebuilt).unwrap();
+        assert!(rebuilt == part);
+        end = start;
+    }
 }
 
 #[test]
@@ -47,10 +59,22 @@ fn damage_makes_no_parser_of_ours_panic() {
             let other = damaged(&file, &mut random);
             let (expanded, _) = round_trip(&other, [&streams, &Streams::default()][round % 2]);
             base(&other[..], &expanded.kept, io::sink()).unwrap();
+            assert_spans_come_back(&other);
             if let Err(error) = rebuild(&damaged(&form, &mut random)[..], file.len() as u64, io::sink()) {
                 assert_eq!(error.kind(), ErrorKind::InvalidData);
             }
         }
+    }
+    // Only a long stream is entered half-way. An entrance comes from another site.
+    let (long, mut random) = (made::gzip(&prose(3, 25_000).repeat(900)), made::random(99));
+    let inner = survey(&long[..], long.len() as u64).unwrap().pop().unwrap().entrance;
+    assert!(inner.offset > 0);
+    (0..rounds / 40).for_each(|_| assert_spans_come_back(&damaged(&long, &mut random)));
+    for _ in 0..rounds {
+        let entrance =
+            postcard::from_bytes::<Entrance>(&damaged(&postcard::to_stdvec(&inner).unwrap(), &mut random));
+        let rest = &long[inner.offset as usize..][..2000];
+        entrance.iter().for_each(|it| drop(it.base(rest, &Kept::default(), io::sink())));
     }
     let panics = PANICS.lock().unwrap().clone();
     assert!(panics.is_empty(), "{panics:?}");

@@ -1,6 +1,7 @@
 //! Sizes, modes, owners, times and extended attributes.
 
 pub(crate) mod change_times;
+mod membership;
 pub(crate) mod opening_up;
 
 use hawser_model::{ACCESS_ACL, Acl, AttrChange, Attrs, Body, DEFAULT_ACL, Kind, Seen, Time, is_linux_xattr};
@@ -13,8 +14,8 @@ use crate::editors::{Editor, Tie};
 use crate::error::Cause;
 use crate::file_system::now;
 use crate::locks::lost::Program;
-use crate::open::file::{OpenFile, State};
-use crate::open::handles::DESCRIPTORS_KNOWN_WITHIN;
+use crate::open::closing::DESCRIPTORS_KNOWN_WITHIN;
+use crate::open::file::OpenFile;
 use crate::samba::REAL_NAME_XATTR;
 use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Result};
 
@@ -54,11 +55,7 @@ pub struct Metadata {
 
 impl Metadata {
     pub(crate) fn of(item: &Item, linked: bool) -> Self {
-        let size = match &item.body {
-            Body::File(content) => content.size,
-            Body::Symlink(target) => target.len() as u64,
-            Body::Directory | Body::Special(_) => 0,
-        };
+        let size = length_of(&item.body);
         let Item { ino, atime, mtime, ctime, attrs: Attrs { mode, uid, gid, .. }, .. } = *item;
         Self { ino, kind: item.body.kind(), size, mode, uid, gid, atime, mtime, ctime, linked }
     }
@@ -102,7 +99,7 @@ impl FileSystem {
             return self.observed(&file, rows).await;
         }
         let latest = self.0.site.view();
-        let newer = (latest.position() != rows.position()).then(|| latest.tree().stat(item.ino).ok());
+        let newer = (latest.position() != rows.position()).then(|| latest.stat(item.ino).ok());
         self.as_seen_here(Metadata::of(newer.flatten().as_ref().unwrap_or(item), true))
     }
 
@@ -140,7 +137,7 @@ impl FileSystem {
     /// a file there, has seen nothing new.
     async fn note_reading_of_link(&self, caller: Caller, rows: &hawser_site::View, ino: Ino, seen: Seen) {
         let Some((at, _)) = self.reached_by(rows, ino) else { return };
-        let name = self.address_in(&rows.tree(), caller, &at);
+        let name = self.address_in(rows, caller, &at);
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
         let basis = self.0.editors.lock().basis(editor, name).filter(|it| it.seen != seen);
         let earlier = basis.and_then(|it| rows.tree().branch_of(it.seen));
@@ -204,14 +201,28 @@ impl FileSystem {
         }
         changes.extend(mtime.map(AttrChange::Mtime));
         if !changes.is_empty() || set.atime.is_some() {
-            self.save_before_opening_up(ino, &changes).await?;
-            self.set_attrs(caller.into(), ino, changes, set.atime).await?;
+            self.change_attrs(caller, ino, changes, set.atime).await?;
         }
         let rows = self.0.site.view();
         match &file {
             Some(file) => Ok(self.observed(file, &rows).await),
             None => self.metadata(ino).await,
         }
+    }
+
+    async fn change_attrs(
+        &self,
+        caller: Caller,
+        ino: Ino,
+        mut changes: Vec<AttrChange>,
+        atime: Option<Time>,
+    ) -> Result<()> {
+        if self.defer(caller, ino, &changes, atime).await? {
+            return Ok(());
+        }
+        changes.extend(self.membership_after(caller, ino, &changes));
+        self.save_before_opening_up(ino, &changes).await?;
+        self.set_attrs(caller.into(), ino, changes, atime).await
     }
 
     pub(crate) async fn set_attrs(
@@ -224,7 +235,11 @@ impl FileSystem {
         let site = &self.0.site;
         // A save may have brought an open file back under another number.
         let shown_as = match self.0.files.get(ino) {
-            Some(file) => file.state.lock().await.item.ino,
+            Some(file) => {
+                let mut state = file.state.lock().await;
+                self.send_deferred(&mut state).await?;
+                state.item.ino
+            }
             None => ino,
         };
         self.admit_attrs(by.uid, shown_as, &changes).await?;
@@ -234,17 +249,7 @@ impl FileSystem {
             (Ok(_), Some(file)) => file.state.lock().await.observe(site, &site.view()),
             (Ok(_), None) => {}
             // It has no name any more, so only its handles can tell, until a save brings it back.
-            (Err(CallError::NotFound), Some(file)) => {
-                let State { item, unshown_changes, has_other_access, .. } = &mut *file.state.lock().await;
-                let before = item.attrs.clone();
-                for change in changes {
-                    item.mtime = item.attrs.apply(&change).unwrap_or(item.mtime);
-                    unshown_changes.retain(|earlier| !earlier.is_of_same_field(&change));
-                    unshown_changes.push(change);
-                }
-                *has_other_access |= !before.same_access(&item.attrs);
-                (item.atime, item.ctime) = (atime.unwrap_or(item.atime), now());
-            }
+            (Err(CallError::NotFound), Some(file)) => file.state.lock().await.change_unshown(changes, atime),
             // As on a local disk, the call counts as made just before the file went.
             (Err(CallError::NotFound), None) if site.view().tree().was_unlinked(ino) => {}
             // So does one through a descriptor, which the kernel cannot make again.
@@ -263,16 +268,16 @@ impl FileSystem {
     fn next_version_with_same_access(&self, ino: Ino) -> Result<Ino> {
         let rows = self.0.site.view();
         let ((old, _), (at, _)) = (self.item(&rows, ino)?, self.reached_by(&rows, ino).ok_or(Errno::STALE)?);
-        let new = rows.tree().lookup(at.dir, &at.name).map_err(Cause::errno)?;
+        let new = rows.lookup(at.dir, &at.name).map_err(Cause::errno)?;
         self.remember(rows.position(), &new, at);
         let is_alike = new.body.kind() == old.body.kind() && new.attrs.same_access(&old.attrs);
         (is_alike && new.ino != ino).then_some(new.ino).ok_or(Errno::STALE)
     }
 
     /// Extended attributes take room as bytes do, except for those that say who may use the file.
-    async fn admit_attrs(&self, uid: u32, ino: Ino, changes: &[AttrChange]) -> Result<()> {
+    pub(crate) async fn admit_attrs(&self, uid: u32, ino: Ino, changes: &[AttrChange]) -> Result<()> {
         let site = &self.0.site;
-        let Ok(Item { mut attrs, .. }) = site.view().tree().stat(ino) else { return Ok(()) };
+        let Ok(Item { mut attrs, .. }) = site.view().stat(ino) else { return Ok(()) };
         let before = attrs.xattr_bytes();
         changes.iter().for_each(|change| _ = attrs.apply(change));
         let is_of_data = |change: &AttrChange| matches!(change, AttrChange::Xattr { name, .. } if name.starts_with(b"user."));
@@ -318,15 +323,7 @@ impl FileSystem {
 
     /// The names of the extended attributes that `caller` may know of, each followed by a NUL.
     pub async fn xattr_names(&self, caller: Caller, ino: Ino) -> Result<Vec<u8>> {
-        let item = self.current(&self.0.site.fresh().await, ino).await?;
-        let names = item
-            .attrs
-            .xattrs
-            .keys()
-            .filter(|name| is_linux_xattr(name))
-            .filter(|name| caller.uid == 0 || !name.starts_with(b"trusted."))
-            .cloned();
-        Ok(names.flat_map(|name| name.into_iter().chain([0])).collect())
+        Ok(xattr_names_of(caller, &self.current(&self.0.site.fresh().await, ino).await?.attrs))
     }
 
     /// Sets an extended attribute, or removes it. Fails unless its being there matches `must_exist`.
@@ -345,7 +342,9 @@ impl FileSystem {
         if is_acl(&name) {
             return self.set_acl(caller, ino, name, value, false).await;
         }
-        let Some(must_exist) = must_exist else { return self.put_xattr(caller, ino, name, value).await };
+        let Some(must_exist) = must_exist else {
+            return self.change_attrs(caller, ino, vec![AttrChange::Xattr { name, value }], None).await;
+        };
         // The kernel has such calls take turns on one node. Owner 0 is a save's.
         let (site, family, mode, owner) = (&self.0.site, Family::RightOfWay, Mode::Exclusive, 1);
         if self.has_neighbours() {
@@ -388,9 +387,22 @@ impl FileSystem {
             None if !attrs.xattrs.contains_key(&name) => return Ok(()),
             _ => vec![AttrChange::Xattr { name, value }],
         };
-        self.save_before_opening_up(ino, &changes).await?;
-        self.set_attrs(caller.into(), ino, changes, None).await
+        self.change_attrs(caller, ino, changes, None).await
     }
+}
+
+pub(crate) fn length_of(body: &Body) -> u64 {
+    match body {
+        Body::File(content) => content.size,
+        Body::Symlink(target) => target.len() as u64,
+        Body::Directory | Body::Special(_) => 0,
+    }
+}
+
+pub(crate) fn xattr_names_of(caller: Caller, attrs: &Attrs) -> Vec<u8> {
+    let is_known =
+        |name: &&Vec<u8>| is_linux_xattr(name) && (caller.uid == 0 || !name.starts_with(b"trusted."));
+    attrs.xattrs.keys().filter(is_known).flat_map(|name| name.iter().copied().chain([0])).collect()
 }
 
 fn is_acl(name: &[u8]) -> bool {

@@ -39,7 +39,7 @@ impl FileSystem {
     }
 
     pub(crate) async fn save_before_moving(&self, from: &At, into: Ino) -> Result<()> {
-        let item = self.0.site.view().tree().lookup(from.dir, &from.name);
+        let item = self.0.site.view().lookup(from.dir, &from.name);
         match item {
             Ok(item) if self.0.site.view().tree().is_way_out(from.dir, into) => {
                 self.save_before_exposing(&item).await
@@ -66,7 +66,7 @@ impl FileSystem {
             site.call(item.attrs.uid, Call::Withhold(file)).await.map_err(Cause::errno)?;
             // What that node has saved but still holds is not in the log, and only the log can conceal.
             let rows = site.view();
-            if rows.tree().stat(file).is_ok_and(|it| has_bytes(&it) && !rows.tree().is_withheld(&it)) {
+            if rows.stat(file).is_ok_and(|it| has_bytes(&it) && !rows.tree().is_withheld(&it)) {
                 tracing::warn!(
                     ino = file.0,
                     "not opened up: a node that cannot save is writing over this file"
@@ -91,6 +91,13 @@ impl FileSystem {
         })
     }
 
+    /// Whether `file` is only still shown here, and was deleted out of the caller's reach. A move would undo that delete, and end the withholding.
+    pub(crate) fn would_uncover(&self, caller: Caller, file: &Item) -> bool {
+        let is_deleted =
+            || self.0.site.view().tree().branch_of(file.seen).is_some_and(|it| it.removal().is_some());
+        caller.uid != 0 && is_deleted() && self.is_withheld_from(caller, file)
+    }
+
     /// Saves, as unfinished, what programs on this node have written over a file, or over any beneath a directory.
     pub async fn save_rewrites(&self, ino: Ino) -> Result<()> {
         let is_within = self.is_within(ino);
@@ -113,7 +120,7 @@ impl FileSystem {
     /// Tells whether a file is `top`, or beneath it.
     fn is_within(&self, top: Ino) -> impl Fn(Ino) -> bool {
         let path_of = |ino| self.0.site.view().tree().path(ino);
-        let is_directory = self.0.site.view().tree().stat(top).is_ok_and(|item| item.body.is_directory());
+        let is_directory = self.0.site.view().stat(top).is_ok_and(|item| item.body.is_directory());
         let above = is_directory.then(|| path_of(top)).flatten();
         move |file| {
             file == top

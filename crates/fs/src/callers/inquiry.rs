@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::callers::cached_size::cached_size;
 use crate::callers::process::{
     family_has_open, has_open, is_closing, is_output_or_mapped, is_reading_link, is_shell_or_flock,
-    mapped_for_writing, open_as,
+    mapped_for_writing, may_create, open_as,
 };
 use crate::file_system::Shared;
 use crate::gate::Device;
@@ -30,6 +30,7 @@ pub(crate) enum Inquiry {
     IsReadingLink { thread: u32 },
     OpenAs { pid: u32, device: Device, path: Vec<u8> },
     IsShellOrFlock { thread: u32 },
+    MayCreate { thread: u32 },
 }
 
 impl Inquiry {
@@ -46,6 +47,7 @@ impl Inquiry {
                 codec::encode(&is_output_or_mapped(device, inode, could_be_mapped))
             }
             Self::IsShellOrFlock { thread } => codec::encode(&is_shell_or_flock(thread)),
+            Self::MayCreate { thread } => codec::encode(&may_create(thread)),
             Self::IsClosing { thread } => codec::encode(&is_closing(thread)),
             Self::IsReadingLink { thread } => codec::encode(&is_reading_link(thread)),
             Self::OpenAs { pid, device, path } => codec::encode(&open_as(pid, device, &path)),

@@ -31,6 +31,9 @@ pub(crate) struct Process {
     pid: u32,
     started_ticks: u64,
     is_samba: bool,
+    /// It does not outlive the mount, so this is never stored.
+    #[serde(skip)]
+    is_nfs_server: bool,
 }
 
 /// Which process each of the latest callers belongs to. Reading that costs more than the rest of an open.
@@ -76,12 +79,22 @@ impl Process {
         let stat = read_proc(pid, "stat")?;
         let (name, rest) = stat.split_once('(')?.1.rsplit_once(')')?;
         let started_ticks = rest.split_whitespace().nth(19)?.parse().ok()?;
-        Some(Self { pid, started_ticks, is_samba: name == "smbd" || name.starts_with("smbd[") })
+        Some(Self {
+            pid,
+            started_ticks,
+            is_samba: name == "smbd" || name.starts_with("smbd["),
+            is_nfs_server: name == "ganesha.nfsd",
+        })
     }
 
     /// By its name, which any process may take: this gives it no right that it lacked.
     pub fn is_samba(self) -> bool {
         self.is_samba
+    }
+
+    /// Whether it acts for every user of every workstation, whom the mount cannot tell apart.
+    pub fn is_nfs_server(self) -> bool {
+        self.is_nfs_server
     }
 
     pub fn pid(self) -> u32 {
@@ -195,6 +208,18 @@ pub(crate) fn is_reading_link(thread: u32) -> Option<bool> {
         return Some(true);
     }
     Some(number == libc::SYS_readlinkat)
+}
+
+/// Whether `thread` is in an open that has `O_CREAT`. `None` for a call whose flags are not among its arguments.
+pub(crate) fn may_create(thread: u32) -> Option<bool> {
+    let call = SystemCall::of(thread)?;
+    let flags = match call.number {
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_open => call.arguments[1],
+        libc::SYS_openat => call.arguments[2],
+        _ => return None,
+    };
+    Some(flags as i32 & libc::O_CREAT != 0)
 }
 
 /// By the name of its program, which any may take: this gives it no right that it lacked.

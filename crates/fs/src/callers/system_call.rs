@@ -56,7 +56,7 @@ fn describe(thread: u32) -> Option<String> {
 }
 
 /// Root lacks `CAP_SYS_PTRACE` in most containers. Like any file server it may still act as its caller, who may look at its own programs.
-pub(super) fn as_owner_if_refused<T>(path: &str, read: impl Fn(&str) -> io::Result<T>) -> Option<T> {
+pub(crate) fn as_owner_if_refused<T>(path: &str, read: impl Fn(&str) -> io::Result<T>) -> Option<T> {
     match read(path) {
         Err(error)
             if error.kind() == io::ErrorKind::PermissionDenied && rustix::process::geteuid().is_root() =>

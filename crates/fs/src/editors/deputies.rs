@@ -7,13 +7,12 @@ use std::pin::Pin;
 
 use hawser_model::Seen;
 use hawser_replica::Command;
-use hawser_tree::{At, Basis, Companion, Ino, Remover, Witness};
+use hawser_tree::{At, Basis, Companion, Ino, Remover, Witness, is_lock_name};
 use serde::{Deserialize, Serialize};
 
 use crate::FileSystem;
 use crate::callers::process::lineage;
 use crate::editors::{Address, Editor, guess};
-use crate::locks::lock_files::is_lock_name;
 
 /// The most processes for which one removed version is held.
 const MOST_WITNESSES: usize = 16;

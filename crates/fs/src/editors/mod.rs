@@ -20,7 +20,8 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use hawser_model::{Kind, Name, NodeId, Seen, codec};
-use hawser_tree::{At, Basis, Ino, Item, Remover, View};
+use hawser_site::View;
+use hawser_tree::{At, Basis, Ino, Item, Remover};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -58,10 +59,11 @@ pub(crate) struct Address {
 
 impl Address {
     /// `way_to` gives the program's own path for the real one.
-    pub fn new(view: &View, at: &At, way_to: impl FnOnce(&[Name]) -> Option<Vec<Name>>) -> Self {
+    pub fn new(rows: &View, at: &At, way_to: impl FnOnce(&[Name]) -> Option<Vec<Name>>) -> Self {
+        let view = rows.tree();
         let key = |name: &Name| hash(view.genesis().names.key(name.as_bytes()));
         let in_directory = |dir, name| NameKey(hash(view.owner_of(dir)), key(name));
-        let path = view.path(at.dir).map(|above| [above, vec![at.name.clone()]].concat());
+        let path = rows.path(at.dir).map(|above| [above, vec![at.name.clone()]].concat());
         let way = path.as_deref().and_then(way_to);
         let [by_path, by_link] = [&path, &way].map(|path| match path.as_ref()?.split_last()? {
             (name, []) => Some(in_directory(Ino::ROOT, name)),
@@ -178,10 +180,14 @@ impl Editors {
         Some(Remover { read, node, process: (!editor.process.is_samba()).then(|| editor.process.life()) })
     }
 
+    /// Whether `process` itself has opened or saved a file under `name`.
+    pub fn has_used(&self, process: Process, name: Address) -> bool {
+        self.processes.find(process, name).is_some()
+    }
+
     /// The running processes, other than Samba's, that have read or saved a file under `name`.
     pub fn readers(&self, name: Address) -> Vec<Process> {
-        let readers =
-            self.processes.readers.keys().copied().filter(|it| self.processes.find(*it, name).is_some());
+        let readers = self.processes.readers.keys().copied().filter(|it| self.has_used(*it, name));
         readers.filter(|process| !process.is_samba() && process.may_be_running()).collect()
     }
 
@@ -282,7 +288,12 @@ impl Editors {
         // An account may be in use on several machines.
         let of_account = || self.samba_users.find(editor.samba_user()?, name);
         let second_hand = |it: Sighting| Sighting { basis: guess(it.basis.seen), ..it };
-        self.processes.find(editor.process, name).or_else(|| of_account().map(second_hand))
+        let own = self.processes.find(editor.process, name);
+        if editor.process.is_nfs_server() {
+            own.map(second_hand)
+        } else {
+            own.or_else(|| of_account().map(second_hand))
+        }
     }
 
     fn note(&mut self, editor: Editor, name: Address, sighting: Sighting) {

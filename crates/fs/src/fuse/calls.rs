@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
 use crate::callers::process::{is_being_killed, is_dead};
+use crate::crew::Crew;
 use crate::{Errno, FileSystem, Result};
 
 /// A call younger than this is never given up. It covers a change of leader.
@@ -46,6 +47,8 @@ pub(super) enum Nature {
 pub(super) struct Calls {
     fs: FileSystem,
     runtime: Handle,
+    /// Set before the session reads any request.
+    crew: Arc<OnceLock<Crew>>,
     waiting: Arc<Mutex<HashMap<RequestId, Arc<Notify>>>>,
     /// Changes that still run though their callers have left. New calls wait for them, so that an
     /// interrupted `unlink` can never hit a file that was saved after it.
@@ -53,8 +56,14 @@ pub(super) struct Calls {
 }
 
 impl Calls {
-    pub fn new(fs: FileSystem) -> Self {
-        Self { fs, runtime: Handle::current(), waiting: Arc::default(), stragglers: watch::Sender::new(0) }
+    pub fn new(fs: FileSystem, crew: Arc<OnceLock<Crew>>) -> Self {
+        Self {
+            fs,
+            crew,
+            runtime: Handle::current(),
+            waiting: Arc::default(),
+            stragglers: watch::Sender::new(0),
+        }
     }
 
     /// Runs `work`, and hands its result to `answer`, or else `EINTR`. A result that comes too late
@@ -72,7 +81,10 @@ impl Calls {
         let mut begun = nature == Nature::Irrevocable || *self.stragglers.borrow() == 0;
         // Most calls never wait, and are spared two switches of thread by being tried right here.
         if begun && let Poll::Ready(result) = work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
-            return answer(result);
+            return self.answer_now(|| {
+                answer(result);
+                drop(work);
+            });
         }
 
         let (id, thread, began) = (request.request_id(), request.pid(), self.fs.0.site.stopwatch());
@@ -113,6 +125,13 @@ impl Calls {
                 }
             }
         });
+    }
+
+    /// Call it last, on the thread that has taken the request. It returns when that is to take another.
+    pub fn answer_now(&self, answer: impl FnOnce()) {
+        answer();
+        let crew = self.crew.wait();
+        if crew.can_spare_one() { crew.stand_by() } else { crew.await_request() }
     }
 
     /// Passes a signal on to a call. False if the call is not waiting, or not yet.

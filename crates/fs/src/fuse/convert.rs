@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use fuser::{FileAttr, FileType, FopenFlags, INodeNo, LockType, OpenAccMode, OpenFlags, Request, TimeOrNow};
 use hawser_model::{Body, Content, Kind, Special, Time};
 use hawser_site::Mode as LockMode;
+use hawser_tree::Ino;
 
 use crate::{Access, Caller, Errno, Metadata, Opened, Result, SetMetadata};
 
@@ -116,6 +117,13 @@ pub(super) fn attr(metadata: &Metadata) -> FileAttr {
         blksize: IO_BYTES,
         flags: 0,
     }
+}
+
+/// For something that only the kernel knows of.
+pub(super) fn made_up(id: INodeNo, kind: Kind, mode: u16) -> FileAttr {
+    let (ino, uid, [atime, mtime, ctime]) =
+        (Ino(id.0), rustix::process::geteuid().as_raw(), [Time::default(); 3]);
+    attr(&Metadata { ino, kind, size: 0, mode, uid, gid: 0, atime, mtime, ctime, linked: true })
 }
 
 fn system_time(time: Time) -> SystemTime {

@@ -1,25 +1,37 @@
 //! Mounts a [`FileSystem`] through FUSE.
 
 mod adapter;
+mod annex;
 mod cache;
 mod calls;
 mod convert;
 mod covered;
 mod early;
 pub(crate) mod errands;
+mod export;
+mod files;
+mod handshake;
+mod loans;
 pub(crate) mod locate;
+mod locks;
 mod moves;
+mod names;
 mod node_ids;
+mod notices;
+pub(crate) mod passes;
+mod replies;
 mod short_reads;
 mod vacated;
 mod watchdog;
+mod xattrs;
 
 use std::fs::File;
 use std::io::Write;
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -36,6 +48,7 @@ use self::cache::KernelCache;
 use self::calls::Calls;
 pub use self::covered::Covered;
 pub use self::early::EarlyMount;
+use crate::crew::Crew;
 use crate::locks::directories::DirectoryLocks;
 use crate::samba::long_names::LongNames;
 use crate::{Errno, FileSystem, Gate, editors::editors_file, locate};
@@ -105,7 +118,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     if early.is_some() {
         fs.0.inquiries_go_to.get_or_init(|| gate.clone());
     }
-    let cache = Arc::new(KernelCache::new(fs.clone(), &mountpoint));
+    let cache = Arc::new(KernelCache::new(fs.clone(), gate.clone(), &mountpoint));
     let (ended_sender, ended) = watch::channel(false);
     site.attach(Arc::downgrade(&cache) as Weak<dyn Cache>);
     let (kernel, files) = (Arc::downgrade(&cache), fs.0.files.clone());
@@ -128,12 +141,13 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         })
     });
     let (guarded_sender, guarded) = watch::channel(false);
+    let crew = Arc::new(OnceLock::new());
     let adapter = Adapter {
         directory_locks: DirectoryLocks::new(fs.clone(), gate.clone()),
         gate: gate.clone(),
         guarded,
         fs: fs.clone(),
-        calls: Calls::new(fs.clone()),
+        calls: Calls::new(fs.clone(), crew.clone()),
         cache: cache.clone(),
         directories: cache.mover.directories.clone(),
         long_names: Arc::new(LongNames::new().into()),
@@ -153,6 +167,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         }
         let failed = |error| MountError::Mount(mountpoint.clone(), error);
         let config = config(&data_dir, early.is_some() || may_allow_others());
+        let threads = config.n_threads.unwrap_or(1);
         let (covered, session) = match &early {
             Some(early) => (
                 early.covered.clone(),
@@ -168,11 +183,14 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         };
         let mut session = session.map_err(failed)?;
         cache.notifier.get_or_init(|| session.notifier());
+        drop(crew.set(Crew::new(session.as_fd(), threads).map_err(failed)?));
         let unmounter = session.unmount_callable();
         let session = session.spawn().map_err(failed)?;
         if let Ok(device) = device_of(&mountpoint) {
             fs.0.device.get_or_init(|| device);
             watchdog::start(device.1);
+            cache.notices.start(gate.clone(), cache.loans.clone());
+            cache.loans.start(gate.clone(), session.notifier());
             tokio::spawn(guard(gate, device, fs.0.can_bypass.load(Ordering::Relaxed), guarded_sender));
         }
         let setting =

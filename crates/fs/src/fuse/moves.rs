@@ -18,6 +18,7 @@ use super::errands::{Errand, beneath};
 use super::node_ids::{Directories, ino};
 use crate::Gate;
 use crate::callers::process::is_idle;
+use crate::file_system::now;
 
 /// The kernel gets its locks only while no call is changing the old parent. After the quick tries the move is overdue.
 const QUICK_TRIES: usize = 200;
@@ -56,7 +57,7 @@ impl Mover {
     fn take_if_misplaced(&self, id: INodeNo, parent: INodeNo) -> bool {
         let rows = self.site.view();
         // Directories that have merged go by one number.
-        let number = |id| rows.tree().stat(ino(id)).ok().map(|dir| dir.ino);
+        let number = |id| rows.stat(ino(id)).ok().map(|dir| dir.ino);
         rows.tree().locate(ino(id)).is_some_and(|at| Some(at.dir) != number(parent))
             && self.directories.lock().begin_move(id, parent)
     }
@@ -94,7 +95,7 @@ impl Mover {
     /// Whether the kernel has moved it, or `None` if another try may do better.
     fn try_once(&self, id: INodeNo) -> Option<bool> {
         let rows = self.site.view();
-        let path = rows.tree().stat(ino(id)).ok().zip(rows.tree().path(ino(id)));
+        let path = rows.stat(ino(id)).ok().zip(rows.tree().path(ino(id)));
         drop(rows);
         let Some((dir, path)) = path.filter(|_| self.directories.lock().is_to_be_moved(id)) else {
             return Some(false);
@@ -106,9 +107,10 @@ impl Mover {
         }
         let mover = OnceLock::new();
         let found = look_up(&beneath(&self.mountpoint, &path), |thread| {
-            self.directories.lock().add_mover(*mover.get_or_init(|| thread), id, dir.ino)
+            self.directories.lock().add_mover(*mover.get_or_init(|| thread), id, dir.ino, now())
         });
-        if self.directories.lock().remove_mover(*mover.get()?, found.is_ok()) {
+        let seen = found.as_ref().ok().map(|it| (it.stx_mtime.tv_sec, it.stx_mtime.tv_nsec));
+        if self.directories.lock().remove_mover(*mover.get()?, seen) {
             return Some(true);
         }
         // This node's user may not look there.

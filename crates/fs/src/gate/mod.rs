@@ -2,28 +2,41 @@
 //!
 //! It [stops the reads](reads) that the kernel would answer by itself. And for a node that has given up root, it
 //! answers [inquiries](Inquiry) about the programs that use the mount, and runs the [errands](Errand) that the node's user may not.
+//! It also has [the keeper and the herald](known_thread), and the [stand-ins](stand_ins) for other nodes' locks.
 
+mod alarm;
 mod copies;
+mod flock_starts;
+pub(crate) mod herald;
+mod known_thread;
 mod reads;
 pub(crate) mod stand_ins;
 
 use std::collections::HashMap;
 use std::io::{self, BufReader, Read, Write};
-use std::path::Path;
+use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
 use std::process::{ChildStdin, Command, Stdio};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
+use std::time::Duration;
 
 use hawser_model::{Name, codec};
-use hawser_tree::Ino;
+use hawser_tree::{At, Ino};
 use nix::sys::signal::{SigSet, Signal};
 use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::time::{ClockId, clock_gettime};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use self::herald::News;
+use self::known_thread::{KnownThread, hurry};
+use self::reads::Reads;
 use self::stand_ins::StandIns;
+use crate::Errno;
 use crate::callers::inquiry::Inquiry;
 use crate::fuse::errands::{Errand, beneath};
 use crate::locks::directories::Permit;
@@ -45,6 +58,18 @@ enum Request {
     Run(Errand),
     /// The reply is `Option<Permit>`.
     Limit(Vec<Name>, Ino, Permit),
+    /// The reply is `Option<u32>`, with its thread.
+    StartKeeper,
+    Visit(Vec<Name>),
+    Pass {
+        thread: u32,
+        file: Ino,
+        until: Option<Duration>,
+    },
+    EndPasses,
+    /// As for the keeper.
+    StartHerald,
+    ActOut(Vec<Name>, At, News),
 }
 
 /// Who waits for the reply to each request. `None` once the gate has ended.
@@ -108,6 +133,36 @@ impl Gate {
         self.ask(&Request::Limit(path, dir, permit))?
     }
 
+    /// Returns the keeper's thread, if there can be one. It blocks.
+    pub(crate) fn start_keeper(&self) -> Option<u32> {
+        self.ask(&Request::StartKeeper)?
+    }
+
+    /// Has the keeper ask for a directory's name and attributes, and blocks until the kernel has acted on the answers.
+    pub(crate) fn visit(&self, path: Vec<Name>) {
+        self.ask::<()>(&Request::Visit(path));
+    }
+
+    /// See [`Reads::pass`]. It blocks.
+    pub(crate) fn pass(&self, thread: u32, file: Ino, until: Option<Duration>) {
+        self.ask::<()>(&Request::Pass { thread, file, until });
+    }
+
+    /// It blocks.
+    pub(crate) fn end_passes(&self) {
+        self.ask::<()>(&Request::EndPasses);
+    }
+
+    /// Returns the [herald]'s thread. It blocks.
+    pub(crate) fn start_herald(&self) -> Option<u32> {
+        self.ask(&Request::StartHerald)?
+    }
+
+    /// See [`herald::act_out`]. It blocks.
+    pub(crate) fn act_out(&self, path: Vec<Name>, at: At, news: News) {
+        self.ask::<()>(&Request::ActOut(path, at, news));
+    }
+
     #[expect(unsafe_code, reason = "no crate offers this call safely")]
     pub(crate) fn has_thread(&self, thread: u32) -> bool {
         // SAFETY: signal 0 is not sent. The kernel only looks for that thread in that process.
@@ -127,32 +182,11 @@ impl Gate {
 pub fn keep_gate(mountpoint: &Path) -> io::Result<()> {
     // The signals that ask a node to stop may come to all of its processes.
     SigSet::from_iter([Signal::SIGHUP, Signal::SIGINT, Signal::SIGQUIT, Signal::SIGTERM]).thread_block()?;
-    let (mountpoint, guarded) = (Arc::<Path>::from(mountpoint), Arc::new(OnceLock::new()));
-    let (stand_ins, mounted) = (Arc::new(StandIns::default()), Arc::new(OnceLock::new()));
+    let duties = Arc::new(Duties { mountpoint: mountpoint.into(), ..Duties::default() });
     while let Ok((id, request)) = receive(&mut io::stdin().lock()) {
-        let (mountpoint, guarded) = (mountpoint.clone(), guarded.clone());
-        let (stand_ins, mounted) = (stand_ins.clone(), mounted.clone());
+        let duties = duties.clone();
         let answer = move || {
-            let reply = match codec::decode(&request) {
-                Ok(Request::Guard { device, may_bypass }) => {
-                    mounted.get_or_init(|| device);
-                    let guarding =
-                        reads::guard(&mountpoint, device, may_bypass).map(|()| _ = guarded.set(device));
-                    codec::encode(&guarding.map_err(|error| error.to_string()))
-                }
-                Ok(Request::Inquire(inquiry)) => inquiry.answer(),
-                Ok(Request::Run(errand)) => {
-                    let found = errand.run(&mountpoint, None);
-                    codec::encode(&found.map_err(|error| error.raw_os_error().unwrap_or(libc::EIO)))
-                }
-                Ok(Request::Limit(path, dir, permit)) => {
-                    let limit = |device: &Device| {
-                        stand_ins.limit(&beneath(&mountpoint, &path), *device, dir, permit).ok()
-                    };
-                    codec::encode(&mounted.get().and_then(limit))
-                }
-                _ => Vec::new(),
-            };
+            let reply = codec::decode(&request).map(|request| duties.answer(request)).unwrap_or_default();
             // It fails only if the node has ended.
             let _ = send(&mut io::stdout().lock(), id, reply);
         };
@@ -161,7 +195,71 @@ pub fn keep_gate(mountpoint: &Path) -> io::Result<()> {
             answer()
         }
     }
-    guarded.get().map_or(Ok(()), |device| reads::drop_all_pages(*device))
+    duties.reads.get().map_or(Ok(()), |reads| reads.drop_all_pages())
+}
+
+/// The gate, as its own process has it.
+#[derive(Default)]
+struct Duties {
+    mountpoint: PathBuf,
+    device: OnceLock<Device>,
+    reads: OnceLock<Arc<Reads>>,
+    stand_ins: StandIns,
+    keeper: OnceLock<Option<KnownThread>>,
+    herald: OnceLock<Option<KnownThread>>,
+}
+
+impl Duties {
+    fn answer(&self, request: Request) -> Vec<u8> {
+        let keeper = || self.keeper.get_or_init(|| KnownThread::start("keeper", hurry)).as_ref();
+        let herald = || self.herald.get_or_init(|| KnownThread::start("herald", || true)).as_ref();
+        match request {
+            Request::Guard { device, may_bypass } => {
+                self.device.get_or_init(|| device);
+                let guarding =
+                    reads::guard(&self.mountpoint, device, may_bypass).map(|it| _ = self.reads.set(it));
+                codec::encode(&guarding.map_err(|error| error.to_string()))
+            }
+            Request::Inquire(inquiry) => inquiry.answer(),
+            Request::Run(errand) => {
+                let found = errand.run(&self.mountpoint, None);
+                codec::encode(&found.map_err(|error| error.raw_os_error().unwrap_or(libc::EIO)))
+            }
+            Request::Limit(path, dir, permit) => {
+                let path = beneath(&self.mountpoint, &path);
+                let limit = |device: &Device| self.stand_ins.limit(&path, *device, dir, permit).ok();
+                codec::encode(&self.device.get().and_then(limit))
+            }
+            Request::Pass { thread, file, until } => {
+                // Failing that, reads are stopped as before.
+                self.reads.get().and_then(|reads| reads.pass(thread, file, until));
+                codec::encode(&())
+            }
+            Request::EndPasses => {
+                self.reads.get().inspect(|reads| reads.end_passes());
+                codec::encode(&())
+            }
+            Request::StartKeeper => codec::encode(&keeper().map(|keeper| keeper.id)),
+            Request::Visit(path) => {
+                let how = AtFlags::STATX_FORCE_SYNC | AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT;
+                let path = beneath(&self.mountpoint, &path);
+                // The node knows what it has answered.
+                keeper().and_then(|it| it.run(move || statx(CWD, path, how, StatxFlags::BASIC_STATS).ok()));
+                codec::encode(&())
+            }
+            Request::StartHerald => codec::encode(&herald().map(|herald| herald.id)),
+            Request::ActOut(path, at, news) => {
+                let (path, device) = (beneath(&self.mountpoint, &path), self.device.get().copied());
+                herald().and_then(|it| it.run(move || herald::act_out(&path, device?, &at, news)));
+                codec::encode(&())
+            }
+        }
+    }
+}
+
+/// A clock that the node and its gate share.
+pub(crate) fn since_boot() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().expect("the machine has booted")
 }
 
 fn send(to: &mut impl Write, id: u64, message: Vec<u8>) -> io::Result<()> {
@@ -176,4 +274,11 @@ fn receive(from: &mut impl Read) -> io::Result<(u64, Vec<u8>)> {
     let mut message = vec![0; len.ok_or(io::ErrorKind::InvalidData)?];
     from.read_exact(&mut message)?;
     Ok((u64::from_ne_bytes(id), message))
+}
+
+/// A file's device and inode number.
+fn identity(from: impl AsFd, path: impl AsRef<Path>) -> Result<(Device, u64), Errno> {
+    // With these flags the kernel asks no file system.
+    let file = statx(from, path.as_ref(), AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
+    Ok(((file.stx_dev_major, file.stx_dev_minor), file.stx_ino))
 }

@@ -7,6 +7,8 @@
 //!
 //! That is not enough while the file changes: the kernel takes the size and the pages at different moments, and can
 //! send zeros that no version had. So the gate also sets `O_DIRECT` on the descriptor, which keeps such a call from both.
+//!
+//! `fanotify` cannot tell those calls from a plain `read`. So a file that is being read may get a [pass](Reads::pass).
 
 use std::mem::offset_of;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
@@ -16,6 +18,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{fs, io, ptr, thread};
 
+use hawser_tree::Ino;
 use libc::fanotify_event_metadata as Event;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::fanotify::{
@@ -25,11 +28,13 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags, StatxFlags, fadvise, fcntl_getfl, fcntl_setfl, statx};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
-use super::Device;
 use super::copies::{offset_of_copy, repeat_if_empty};
+use super::known_thread::hurry;
+use super::{Device, alarm, identity, since_boot};
 use crate::Errno;
 use crate::callers::process::Process;
 use crate::callers::system_call::SystemCall;
+use crate::crew::Crew;
 
 /// These come to the node by themselves, where a signal can end their wait.
 const PLAIN_READS: [libc::c_long; 5] =
@@ -43,21 +48,30 @@ const LONGEST_SEARCH: Duration = Duration::from_secs(5);
 
 /// The node shares a service's limit on threads, and stops if it gets none.
 const MOST_THREADS: usize = 1024;
-const MOST_IDLE_THREADS: usize = 8;
+const MOST_SPARE_THREADS: usize = 8;
 
-/// Each read has a thread to itself, since any step can wait. Even taking it does: the kernel then opens its file
+/// So many reads may wait for write leases. Any further one that would is refused, so that threads are left for other files.
+const MOST_LEASED_READS: usize = 256;
+const REFUSED_AFTER: Duration = Duration::from_millis(10);
+
+/// A thread always stands by for the next read, since any step can wait. Even taking it does: the kernel then opens its file
 /// for the gate, and first waits for whoever has a lease on that.
-struct Reads {
+pub(super) struct Reads {
+    device: Device,
     stopped: Fanotify,
     /// The mount's handles bypass the cache already, so `O_DIRECT` changes nothing about other calls.
     may_bypass: bool,
     /// Held by the thread that waits for the next read.
     turn: Mutex<()>,
-    idle_threads: AtomicUsize,
+    crew: Crew,
+    spare_threads: AtomicUsize,
+    being_taken: AtomicUsize,
+    /// When all passes were last ended, by [`since_boot`].
+    passes_ended: Mutex<Duration>,
 }
 
 /// On return it guards every file that is opened on the mount.
-pub(super) fn guard(mountpoint: &Path, device: Device, may_bypass: bool) -> io::Result<()> {
+pub(super) fn guard(mountpoint: &Path, device: Device, may_bypass: bool) -> io::Result<Arc<Reads>> {
     let top = rustix::fs::open(mountpoint, OFlags::PATH, Mode::empty())?;
     let path = PathBuf::from(format!("/proc/self/fd/{}", top.as_raw_fd()));
     if !is_on(&path, device) {
@@ -70,27 +84,88 @@ pub(super) fn guard(mountpoint: &Path, device: Device, may_bypass: bool) -> io::
     let stopped = Fanotify::init(how, EventFFlags::O_RDONLY | EventFFlags::O_LARGEFILE)?;
     let whole = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM;
     stopped.mark(whole, MaskFlags::FAN_ACCESS_PERM, CWD, Some(&path))?;
-    Arc::new(Reads { stopped, may_bypass, turn: Mutex::default(), idle_threads: 0.into() }).add_thread()
+    let (crew, (turn, spare_threads, being_taken, passes_ended)) =
+        (Crew::new(stopped.as_fd(), 0)?, Default::default());
+    let reads =
+        Arc::new(Reads { device, stopped, may_bypass, turn, crew, spare_threads, being_taken, passes_ended });
+    reads.add_thread().map(|()| reads)
 }
 
 impl Reads {
+    /// Sets `O_DIRECT` on the descriptor through which `thread` is reading `file`, and stops no read of that file `until` then.
+    pub fn pass(self: &Arc<Self>, thread: u32, file: Ino, until: Option<Duration>) -> Option<()> {
+        let call = SystemCall::of(thread).filter(|call| PLAIN_READS.contains(&call.number))?;
+        let source = borrow(Process::of_thread(thread)?.pid() as i32, call.arguments[0] as i32).ok()?;
+        identity(&source, "").ok().filter(|found| *found == (self.device, file.0))?;
+        bypass_cache(source.as_fd()).ok()?;
+        let (until, reads) = (until?, self.clone());
+        catch_up(source.as_fd()).ok()?;
+        let how = MarkFlags::FAN_MARK_ADD
+            | MarkFlags::FAN_MARK_IGNORED_MASK
+            | MarkFlags::FAN_MARK_IGNORED_SURV_MODIFY;
+        self.stopped.mark(how, MaskFlags::FAN_ACCESS_PERM, &source, None::<&str>).ok()?;
+        let began = since_boot();
+        let end_in_time = move || {
+            hurry();
+            thread::sleep(until.saturating_sub(since_boot()));
+            if *reads.passes_ended.lock() <= began {
+                reads.end_passes();
+            }
+        };
+        thread::Builder::new().spawn(end_in_time).inspect_err(|_| self.end_passes()).ok().map(drop)
+    }
+
+    /// To end only one, the kernel would ask the node whether the gate may read that file.
+    pub fn end_passes(&self) {
+        let mut ended = self.passes_ended.lock();
+        *ended = since_boot();
+        let flush = self.stopped.mark(MarkFlags::FAN_MARK_FLUSH, MaskFlags::empty(), CWD, None::<&str>);
+        flush.expect("it needs nothing but the group");
+    }
+
+    /// For when the node has ended. Reads go on waiting until the gate ends too, and must then find no pages.
+    /// Nor must a mapping, which would go on showing them after other nodes' saves.
+    pub fn drop_all_pages(&self) -> io::Result<()> {
+        self.end_passes();
+        let device = self.device;
+        let (done, is_done) = mpsc::channel();
+        thread::spawn(move || done.send(descriptors().filter_map(|it| drop_pages(it, device).ok()).count()));
+        is_done.recv_timeout(LONGEST_SEARCH).map(drop).map_err(io::Error::other)
+    }
+
     fn add_thread(self: &Arc<Self>) -> io::Result<()> {
         let reads = self.clone();
-        thread::Builder::new().spawn(move || reads.serve()).map(drop)
+        self.spare_threads.fetch_add(1, Relaxed);
+        let added = thread::Builder::new().spawn(move || reads.serve());
+        added.map(drop).inspect_err(|_| _ = self.spare_threads.fetch_sub(1, Relaxed))
     }
 
     fn serve(self: Arc<Self>) {
-        while self.idle_threads.fetch_add(1, Relaxed) < MOST_IDLE_THREADS {
+        loop {
+            self.crew.stand_by();
+            self.spare_threads.fetch_sub(1, Relaxed);
+            self.serve_while_needed();
+            let one_more = |spare| (spare < MOST_SPARE_THREADS).then_some(spare + 1);
+            if self.spare_threads.fetch_update(Relaxed, Relaxed, one_more).is_err() {
+                return;
+            }
+        }
+    }
+
+    fn serve_while_needed(self: &Arc<Self>) {
+        loop {
             self.wait_for_read();
-            if self.idle_threads.fetch_sub(1, Relaxed) == 1 && Arc::strong_count(&self) < MOST_THREADS {
+            if self.spare_threads.load(Relaxed) == 0 && Arc::strong_count(self) < MOST_THREADS {
                 // Failing that, the next read waits for this one.
                 let _ = self.add_thread();
             }
             if let Some((caller, file)) = self.take_read() {
                 self.answer(caller, file.as_fd());
             }
+            if self.crew.can_spare_one() {
+                return;
+            }
         }
-        self.idle_threads.fetch_sub(1, Relaxed);
     }
 
     fn answer(&self, caller: u32, file: BorrowedFd) {
@@ -139,20 +214,17 @@ impl Reads {
     #[expect(unsafe_code, reason = "no crate takes only one event")]
     fn take_read(&self) -> Option<(u32, OwnedFd)> {
         let mut event = [0; size_of::<Event>()];
-        rustix::io::read(&self.stopped, &mut event).ok().filter(|len| *len == event.len())?;
+        // Of the waits in this call, a signal ends only that for a lease. The kernel then fails the read with `EPERM`.
+        let is_too_many = self.being_taken.fetch_add(1, Relaxed) >= MOST_LEASED_READS;
+        let _alarm = is_too_many.then(|| alarm::interrupt(REFUSED_AFTER));
+        let taken = rustix::io::read(&self.stopped, &mut event);
+        self.being_taken.fetch_sub(1, Relaxed);
+        taken.ok().filter(|len| *len == event.len())?;
         let field = |offset: usize| event[offset..].first_chunk().copied().map(i32::from_ne_bytes);
         let (caller, file) = (field(offset_of!(Event, pid))?, field(offset_of!(Event, fd))?);
         // SAFETY: the kernel has opened it for this event alone.
         (file >= 0).then(|| (caller as u32, unsafe { OwnedFd::from_raw_fd(file) }))
     }
-}
-
-/// For when the node has ended. Reads go on waiting until the gate ends too, and must then find no pages.
-/// Nor must a mapping, which would go on showing them after other nodes' saves.
-pub(super) fn drop_all_pages(device: Device) -> io::Result<()> {
-    let (done, is_done) = mpsc::channel();
-    thread::spawn(move || done.send(descriptors().filter_map(|it| drop_pages(it, device).ok()).count()));
-    is_done.recv_timeout(LONGEST_SEARCH).map(drop).map_err(io::Error::other)
 }
 
 /// The descriptor that a call of `thread` copies from, if that is for `file`.
@@ -233,11 +305,4 @@ fn borrow(pid: i32, descriptor: i32) -> Result<OwnedFd, Errno> {
 
 fn is_on(path: &Path, device: Device) -> bool {
     identity(CWD, path).is_ok_and(|(found, _)| found == device)
-}
-
-/// A file's device and inode number.
-fn identity(from: impl AsFd, path: impl AsRef<Path>) -> Result<(Device, u64), Errno> {
-    // With these flags the kernel asks no file system.
-    let file = statx(from, path.as_ref(), AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::INO)?;
-    Ok(((file.stx_dev_major, file.stx_dev_minor), file.stx_ino))
 }

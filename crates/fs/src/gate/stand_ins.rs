@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::os::fd::OwnedFd;
 use std::path::Path;
+use std::sync::{Arc, Weak};
 use std::{fs, io};
 
 use hawser_tree::Ino;
@@ -10,31 +11,51 @@ use parking_lot::Mutex;
 use rustix::fs::{FlockOperation, Mode, OFlags, flock, fstat, makedev};
 
 use super::Device;
+use super::flock_starts::FlockStarts;
 use crate::locks::directories::Permit;
 
-/// The descriptor of each directory that has a stand-in.
 #[derive(Default)]
-pub(super) struct StandIns(Mutex<HashMap<Ino, OwnedFd>>);
+pub(super) struct StandIns {
+    held: Mutex<HashMap<Ino, StandIn>>,
+    watch: Mutex<Weak<FlockStarts>>,
+}
+
+struct StandIn {
+    descriptor: OwnedFd,
+    /// Only root can have one.
+    watch: Option<Arc<FlockStarts>>,
+}
 
 impl StandIns {
     /// Limits programs to `permit`, or else to what they hold already, and returns which.
     pub fn limit(&self, path: &Path, device: Device, dir: Ino, permit: Permit) -> io::Result<Permit> {
-        let held = self.0.lock().remove(&dir);
+        let held = self.held.lock().remove(&dir);
         if permit == Permit::Exclusive {
             return Ok(permit);
         }
-        let descriptor = held.map_or_else(|| open(path, device, dir), Ok)?;
+        let StandIn { descriptor, watch } = match held {
+            Some(held) => held,
+            None => StandIn { descriptor: open(path, device, dir)?, watch: None },
+        };
         let stand_ins = [
             (Permit::Nothing, FlockOperation::NonBlockingLockExclusive),
             (Permit::Shared, FlockOperation::NonBlockingLockShared),
         ];
         for (left, lock) in stand_ins {
             if left >= permit && flock(&descriptor, lock).is_ok() {
-                self.0.lock().insert(dir, descriptor);
+                let watch = watch.or_else(|| self.watch(device));
+                self.held.lock().insert(dir, StandIn { descriptor, watch });
                 return Ok(left);
             }
         }
         Ok(Permit::Exclusive)
+    }
+
+    fn watch(&self, device: Device) -> Option<Arc<FlockStarts>> {
+        let mut shared = self.watch.lock();
+        let watch = shared.upgrade().or_else(|| FlockStarts::watch(device).ok().map(Arc::new))?;
+        *shared = Arc::downgrade(&watch);
+        Some(watch)
     }
 }
 

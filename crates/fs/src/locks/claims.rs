@@ -189,12 +189,19 @@ impl FileSystem {
     /// What programs on this node have claimed `file` for.
     pub async fn uses_of(&self, file: Ino) -> Vec<Use> {
         // The site has a new file's name before its maker has recorded a claim.
-        let may_be_new = |rows: View| rows.tree().stat(file).is_err() || rows.tree().is_being_written(file);
+        let may_be_new = |rows: View| rows.stat(file).is_err() || rows.tree().is_being_written(file);
         if self.0.claims.uses_of(file).is_empty() && may_be_new(self.0.site.view()) {
             drop(self.0.creating.write().await);
         }
         let merged = self.0.site.view().tree().numbers_of(file).into_iter().filter(|other| *other != file);
         merged.chain([file]).flat_map(|number| self.0.claims.uses_of(number)).collect()
+    }
+
+    /// The files that are open for writing on this node.
+    pub fn open_for_writing(&self) -> Vec<Ino> {
+        let (table, writes) =
+            (self.0.claims.table.lock(), |(held, _): &(Use, _)| matches!(held, Use::Write | Use::SambaWrite));
+        table.held.iter().filter(|(_, claims)| claims.values().any(writes)).map(|(file, _)| *file).collect()
     }
 
     /// For a save that the node makes itself. `None` if the file is being run.
@@ -204,7 +211,7 @@ impl FileSystem {
 
     /// Call it before whatever is `at` a name leaves that.
     pub(crate) async fn claim_for_removal(&self, caller: Caller, at: &At) -> Result<Option<Claim>> {
-        let item = self.is_samba(caller).then(|| self.0.site.view().tree().lookup(at.dir, &at.name).ok());
+        let item = self.is_samba(caller).then(|| self.0.site.view().lookup(at.dir, &at.name).ok());
         let Some(file) = item.flatten().filter(|item| !item.body.is_directory()) else { return Ok(None) };
         self.claim(file.ino, Use::SambaRemove, caller.into()).await.map(Some)
     }

@@ -6,10 +6,11 @@
 //!
 //! Say two nodes run `flock DIR job`. The first takes the exclusive permit. The second puts a stand-in in its script's way, and
 //! asks. The first keeps trying to take a stand-in itself, succeeds once its job has ended, and gives the permit up.
+//! A script that locks long after its open asks again, [as it starts `flock`](crate::gate).
 //!
 //! Other programs open directories to list or sync them, which must take no round, so their locks hold on their own node only.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -28,13 +29,15 @@ use crate::{Caller, FileSystem, Gate, HandleId};
 
 /// How long a node keeps a permit for a script that is about to use it.
 const TIME_TO_LOCK: Duration = Duration::from_millis(200);
-/// How long an open waits for another node to give up a permit that it does not use.
+/// How long an open waits for a permit that another node says it is using, and for one of which it says nothing.
 const PATIENCE: Duration = Duration::from_millis(600);
+const PATIENCE_WITH_SILENCE: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 
-/// The bytes of [`Family::RightOfWay`] that stand for the permit, and for asking for it. Each is also its lock's owner.
+/// The bytes of [`Family::RightOfWay`] that stand for the permit, for asking for it, and for refusing it. Each is also its lock's owner.
 const PERMIT: u64 = 2;
 const REQUEST: u64 = 3;
+const REFUSAL: u64 = 4;
 
 /// The strongest lock that a node's programs may have on a directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,8 +55,8 @@ pub(crate) struct DirectoryLocks {
 }
 
 enum Event {
-    /// The open returns when the sender is dropped.
-    Opened(HandleId, Program, oneshot::Sender<()>),
+    /// The open returns when the sender is dropped. The gate's own has no script.
+    Opened(HandleId, Option<Program>, oneshot::Sender<()>),
     Released(HandleId),
 }
 
@@ -65,11 +68,12 @@ impl DirectoryLocks {
     /// If the caller is a script, it can from now on take no lock that conflicts with another node's. [`Self::released`] must follow.
     pub async fn opened(self: &Arc<Self>, caller: Caller, dir: Ino, handle: HandleId) {
         let (shared, inquiry) = (self.fs.0.clone(), Inquiry::IsShellOrFlock { thread: caller.thread });
-        if hawser_site::blocking(move || shared.inquire(inquiry)).await != Some(true) {
+        let is_gate = self.gate.has_thread(caller.thread);
+        if !is_gate && hawser_site::blocking(move || shared.inquire(inquiry)).await != Some(true) {
             return;
         }
-        let (script, (ready, is_ready)) =
-            (Program::of(caller.uid, self.fs.0.threads.process_of(caller.thread)), oneshot::channel());
+        let script = (!is_gate).then(|| Program::of(caller.uid, self.fs.0.threads.process_of(caller.thread)));
+        let (ready, is_ready) = oneshot::channel();
         let start = || {
             let (sender, events) = mpsc::unbounded_channel();
             tokio::spawn(Keeper::new(self.clone(), dir).run(events));
@@ -91,7 +95,7 @@ struct Keeper {
     dir: Ino,
     /// Each with the claim that stops it if it [loses its lock](super::lost).
     scripts: HashMap<HandleId, (Program, Claim)>,
-    /// The opens that have not returned, each with when it must.
+    /// The opens that have not returned, each with when it began.
     opening: Vec<(Instant, oneshot::Sender<()>)>,
     /// What the site's table has, as of `fence`.
     permit: Permit,
@@ -99,7 +103,8 @@ struct Keeper {
     /// What the kernel allows.
     limit: Permit,
     keep_until: Instant,
-    is_asking: bool,
+    /// Which of [`REQUEST`] and [`REFUSAL`] it has locked.
+    said: HashSet<u64>,
 }
 
 impl Keeper {
@@ -107,14 +112,18 @@ impl Keeper {
         let (fence, keep_until, (scripts, opening)) =
             (locks.fs.0.site.fence(), Instant::now(), Default::default());
         let (permit, limit) = (Permit::Nothing, Permit::Exclusive);
-        Self { locks, dir, scripts, opening, permit, fence, limit, keep_until, is_asking: false }
+        Self { locks, dir, scripts, opening, permit, fence, limit, keep_until, said: HashSet::new() }
     }
 
     async fn run(mut self, mut events: mpsc::UnboundedReceiver<Event>) {
         let (site, mut batch) = (self.locks.fs.0.site.clone(), Vec::new());
         loop {
-            let is_at_rest =
-                || self.permit == Permit::Exclusive && !self.is_asked() && site.fence() == self.fence;
+            let is_at_rest = || {
+                self.permit == Permit::Exclusive
+                    && self.said.is_empty()
+                    && !self.is_asked()
+                    && site.fence() == self.fence
+            };
             let next_look = async {
                 tokio::time::sleep(LOOK_EVERY).await;
                 site.watch_locks(|| !is_at_rest() || !self.opening.is_empty()).await
@@ -131,7 +140,7 @@ impl Keeper {
             self.opening.clear();
             self.set_limit(Permit::Exclusive).await;
             self.hold(Permit::Nothing).await;
-            self.ask(false).await;
+            self.fall_silent().await;
             let mut keepers = self.locks.keepers.lock();
             if events.is_empty() {
                 keepers.remove(&self.dir);
@@ -144,11 +153,9 @@ impl Keeper {
         match event {
             Event::Opened(handle, script, ready) => {
                 let shared = &self.locks.fs.0;
-                self.scripts.insert(
-                    handle,
-                    (script, shared.claims.record_under(shared.site.fence(), self.dir, script)),
-                );
-                self.opening.push((Instant::now() + PATIENCE, ready));
+                let claim = |script| shared.claims.record_under(shared.site.fence(), self.dir, script);
+                self.scripts.extend(script.map(|script| (handle, (script, claim(script)))));
+                self.opening.push((Instant::now(), ready));
             }
             Event::Released(handle) => drop(self.scripts.remove(&handle)),
         }
@@ -161,31 +168,39 @@ impl Keeper {
             self.lose_permit().await;
         }
         let (now, before, is_asked) = (Instant::now(), self.permit, self.is_asked());
-        if is_asked && self.keep_until <= now {
+        let gives_way = is_asked && self.keep_until <= now;
+        if gives_way {
             self.set_limit(Permit::Nothing).await;
             self.hold(self.limit.min(before)).await;
         }
+        self.say(REFUSAL, gives_way && self.permit > Permit::Nothing).await;
+        let patience = if self.hears(REFUSAL) || self.said.contains(&REFUSAL) {
+            PATIENCE
+        } else {
+            PATIENCE_WITH_SILENCE
+        };
+        let is_due = |began: &Instant| *began + patience <= now;
         // Having given way, it lets the asker go first.
         if self.permit == before {
-            self.take_what_is_needed(now).await;
+            self.take_what_is_needed(self.opening.iter().any(|(began, _)| is_due(began))).await;
         }
         self.set_limit(self.permit).await;
 
         // A stream of scripts must not keep the permit from a node that asks.
         let is_ready = self.permit == Permit::Exclusive && (!is_asked || self.permit > before);
-        let returned = self.opening.extract_if(.., |(due, _)| is_ready || *due <= now).count();
+        let returned = self.opening.extract_if(.., |(began, _)| is_ready || is_due(began)).count();
         if self.permit > before || returned > 0 && !is_asked {
             self.keep_until = Instant::now() + TIME_TO_LOCK;
         }
     }
 
-    async fn take_what_is_needed(&mut self, now: Instant) {
+    async fn take_what_is_needed(&mut self, an_open_is_due: bool) {
         if self.permit == Permit::Exclusive {
             return;
         }
         // An open does not say which lock will follow, so it makes do with a shared permit only at last.
         let mut needs = Vec::from_iter(self.opening.first().map(|_| Permit::Exclusive));
-        needs.extend(self.opening.iter().filter(|(due, _)| *due <= now).map(|_| Permit::Shared));
+        needs.extend(an_open_is_due.then_some(Permit::Shared));
         if let Some(&device) = self.locks.fs.0.device.get().filter(|_| self.limit < Permit::Exclusive) {
             let dir = self.dir;
             needs.extend(hawser_site::blocking(move || awaited_locks(device, dir)).await);
@@ -196,7 +211,7 @@ impl Keeper {
                 self.hold(permit).await;
             }
         }
-        self.ask(needs.iter().any(|need| *need > self.permit)).await;
+        self.say(REQUEST, needs.iter().any(|need| *need > self.permit)).await;
     }
 
     /// The site has given this node up.
@@ -211,7 +226,7 @@ impl Keeper {
             }
         }
         self.hold(Permit::Nothing).await;
-        self.ask(false).await;
+        self.fall_silent().await;
     }
 
     /// The limit stays higher if a program holds more.
@@ -237,17 +252,26 @@ impl Keeper {
         self.permit = permit;
     }
 
-    async fn ask(&mut self, asks: bool) {
+    async fn say(&mut self, word: u64, is_so: bool) {
         let site = &self.locks.fs.0.site;
-        match (std::mem::replace(&mut self.is_asking, asks), asks) {
-            (false, true) => site.lock(self.lock(REQUEST, Mode::Shared)).await,
-            (true, false) => site.unlock(self.dir, Family::RightOfWay, REQUEST, byte(REQUEST)).await,
-            _ => {}
+        if is_so && self.said.insert(word) {
+            site.lock(self.lock(word, Mode::Shared)).await;
+        } else if !is_so && self.said.remove(&word) {
+            site.unlock(self.dir, Family::RightOfWay, word, byte(word)).await;
         }
     }
 
+    async fn fall_silent(&mut self) {
+        self.say(REQUEST, false).await;
+        self.say(REFUSAL, false).await;
+    }
+
+    fn hears(&self, word: u64) -> bool {
+        !self.locks.fs.0.site.seems_free(&self.lock(word, Mode::Exclusive))
+    }
+
     fn is_asked(&self) -> bool {
-        !self.locks.fs.0.site.seems_free(&self.lock(REQUEST, Mode::Exclusive))
+        self.hears(REQUEST)
     }
 
     fn lock(&self, owner: u64, mode: Mode) -> Lock {

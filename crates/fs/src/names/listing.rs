@@ -137,6 +137,7 @@ impl FileSystem {
         let mut pages = match kept {
             Some(pages) => pages,
             None => {
+                self.admit_workstations(caller, handle.dir, crate::nfs::READ)?;
                 let share = Share { memory: self.0.listings.clone(), uid: caller.uid, bytes: [0, 0] };
                 handle.pages.lock().take();
                 let pages = list(self.0.site.fresh().await, handle.dir, share)?;

@@ -6,17 +6,16 @@ pub(crate) mod respelling;
 
 use bytes::Bytes;
 use hawser_model::{Attrs, Body, Content, Kind, Name, Seen};
-use hawser_site::Found;
-use hawser_tree::{At, Basis, Call, CallError, Ino, Item, RenameMode};
+use hawser_site::{Found, View};
+use hawser_tree::{At, Basis, Call, CallError, Ino, Item, RenameMode, is_lock_name};
 
 use crate::attributes::SET_GID;
 use crate::callers::process::{Process, groups_of};
 use crate::editors::{Address, Editor, Moved};
 use crate::error::Cause;
 use crate::locks::claims::Use;
-use crate::locks::lock_files::is_lock_name;
 use crate::locks::lost::Maker;
-use crate::open::handles::Way;
+use crate::open::opening::Way;
 use crate::open::progress::Change;
 use crate::{Access, Caller, Edit, Errno, FileSystem, Metadata, Opened, Result};
 
@@ -59,7 +58,7 @@ impl FileSystem {
         let name = caller.map_or(name.into(), |caller| self.name_from(caller, name));
         let at = At { dir, name: Name::new(name).map_err(Cause::errno)? };
         let rows = self.0.site.fresh().await;
-        let item = rows.tree().lookup(dir, &at.name).map_err(Cause::errno)?;
+        let item = rows.lookup(dir, &at.name).map_err(Cause::errno)?;
         if let Some(caller) = caller
             && self.needs_true_spelling(caller, &rows, &at, &item).await
         {
@@ -127,11 +126,12 @@ impl FileSystem {
             self.add_handle(caller, process, &file, &state, Access { truncate: true, ..access }, way);
         *handle.claim.lock() = wanted.map(|wanted| self.0.claims.record(file.ino, wanted, handle.opener()));
         state.holders.push(handle.id);
+        state.is_new = state.item.seen.version == state.item.seen.object.0;
         // Only a save makes the file outlive this node, so its close must save even if nothing is
         // written. Not as a truncation: another node may write to it first.
         let nothing = if access.append { Edit::Append(Bytes::new()) } else { Edit::Grow(0) };
         // It has taken the place of a file that has just been removed or renamed.
-        if !access.append && state.item.seen.version != state.item.seen.object.0 {
+        if !access.append && !state.is_new {
             state.progress.note(handle.id, Change::Rewritten, true);
         }
         if state.unsaved.is_none() {
@@ -197,13 +197,16 @@ impl FileSystem {
         // A name takes room too, and the reserve is kept for deleting.
         site.admit(caller.uid, NAME_BYTES).await.map_err(Cause::errno)?;
         let mut attrs = Attrs::new(mode, caller.uid, caller.gid);
-        let parent = site.view().tree().stat(at.dir).map(|parent| parent.attrs).unwrap_or_default();
+        let parent = site.view().stat(at.dir).map(|parent| parent.attrs).unwrap_or_default();
         if body.kind() != Kind::Symlink {
             attrs.inherit(&parent, caller.umask, body.is_directory());
         }
         if parent.mode & SET_GID != 0 {
             attrs.gid = parent.gid;
             attrs.mode |= if body.is_directory() { SET_GID } else { 0 };
+        }
+        if body.is_directory() {
+            attrs.apply_all(self.membership(caller, &attrs, &parent).as_slice());
         }
         site.admit_change(caller.uid, attrs.xattr_bytes()).map_err(Cause::errno)?;
         site.admit_rewrite(caller.uid, attrs.xattr_bytes(), attrs.xattr_bytes())
@@ -219,6 +222,7 @@ impl FileSystem {
         let before = site.view().position();
         // If another site's change has already displaced it, the kernel starts the call again.
         let item = self.call_for(caller.into(), call).await?.map_err(Cause::errno)?.ok_or(Errno::STALE)?;
+        self.0.lock_files.note_made(&at, caller.uid);
         self.remember(before, &item, at);
         self.0.editors.lock().made(editor, name, &item);
         Ok(item)
@@ -248,7 +252,7 @@ impl FileSystem {
     }
 
     pub(crate) fn item_at(&self, at: &At) -> Option<Item> {
-        self.0.site.view().tree().lookup(at.dir, &at.name).ok()
+        self.0.site.view().lookup(at.dir, &at.name).ok()
     }
 
     /// Removes an empty directory.
@@ -266,6 +270,8 @@ impl FileSystem {
     ) -> Result<()> {
         let at = self.at(caller, dir, name)?;
         self.admit_rewrite_at(caller, &at).await?;
+        // The files that replace this folder's must reach the log before its deletes do.
+        self.finish_releases_of(caller.uid).await;
         self.call_checked(caller.into(), Call::RemoveDir(at), found)
             .await?
             .map(drop)
@@ -304,16 +310,21 @@ impl FileSystem {
             && self.has_just_closed(caller, &to);
         let (from, to) = if is_reversed { (to, from) } else { (from, to) };
         self.outwait_release_of(&from).await;
-        let moving = self.0.site.view().tree().lookup(from.dir, &from.name);
+        let moving = self.0.site.view().lookup(from.dir, &from.name);
         let attrs_bytes = moving.map_or(0, |item| item.attrs.xattr_bytes());
         self.0.site.admit_change(caller.uid, attrs_bytes).map_err(Cause::errno)?;
         self.admit_rewrite_at(caller, &from).await?;
         self.admit_rewrite_at(caller, &to).await?;
+        self.admit_rename(&from, &to, mode).await?;
         let (source_name, target_name) = (self.address(caller, &from), self.address(caller, &to));
         let rules = self.0.site.view().tree().genesis().names;
         let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);
         let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
         let (source, target) = (self.item_at(&from), self.item_at(&to));
+        let exchanged = target.iter().filter(|_| mode == RenameMode::Exchange);
+        if source.iter().chain(exchanged).any(|file| self.would_uncover(caller, file)) {
+            return Err(Errno::ACCESS);
+        }
         let present = target.as_ref().map(|it| it.seen);
         let mover = Editor::new(self.0.threads.process_of(caller.thread), caller.uid).zip(source.as_ref());
         let editor = mover.map(|(mover, file)| self.renaming_editor(mover, file.ino, target_name));
@@ -362,7 +373,7 @@ impl FileSystem {
     /// the rows, which are compressed.
     async fn admit_rewrite_at(&self, caller: Caller, at: &At) -> Result<()> {
         let site = &self.0.site;
-        let Ok(item) = site.view().tree().lookup(at.dir, &at.name) else { return Ok(()) };
+        let Ok(item) = site.view().lookup(at.dir, &at.name) else { return Ok(()) };
         let compressed = |(name, value): (&Vec<u8>, &Vec<u8>)| name.len() + lz4_flex::compress(value).len();
         let bytes = item.attrs.xattr_bytes();
         let stored_bytes = bytes.min(item.attrs.xattrs.iter().map(compressed).sum());
@@ -372,7 +383,7 @@ impl FileSystem {
     /// The site takes a file that has just been saved for half-written until its release. If it left its name before
     /// that, and the save that follows were broken off, an older version would come back.
     async fn outwait_release_of(&self, at: &At) {
-        let item = self.0.site.view().tree().lookup(at.dir, &at.name).ok();
+        let item = self.0.site.view().lookup(at.dir, &at.name).ok();
         // A file that has only one version is as likely a temporary one, and has no older.
         let item = item.filter(|item| item.seen.version != item.seen.object.0);
         if let Some(file) = item.and_then(|item| self.0.files.get(item.ino)) {
@@ -381,7 +392,7 @@ impl FileSystem {
     }
 
     fn has_just_closed(&self, caller: Caller, at: &At) -> bool {
-        let (file, now) = (self.0.site.view().tree().lookup(at.dir, &at.name), self.0.site.stopwatch());
+        let (file, now) = (self.0.site.view().lookup(at.dir, &at.name), self.0.site.stopwatch());
         file.is_ok_and(|file| self.0.writers.lock().has_just_closed(file.ino, caller.thread, now))
     }
 
@@ -390,10 +401,10 @@ impl FileSystem {
     }
 
     fn address(&self, caller: Caller, at: &At) -> Address {
-        self.address_in(&self.0.site.view().tree(), caller, at)
+        self.address_in(&self.0.site.view(), caller, at)
     }
 
-    pub(crate) fn address_in(&self, view: &hawser_tree::View, caller: Caller, at: &At) -> Address {
-        Address::new(view, at, |real| self.0.links.lock().way_to(caller.thread, real))
+    pub(crate) fn address_in(&self, rows: &View, caller: Caller, at: &At) -> Address {
+        Address::new(rows, at, |real| self.0.links.lock().way_to(caller.thread, real))
     }
 }

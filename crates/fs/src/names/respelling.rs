@@ -31,7 +31,7 @@ impl FileSystem {
             return false;
         }
         // The kernel checks no right to replace what it does not see, and a caller can forge its arguments.
-        let Ok(dir) = rows.tree().stat(at.dir) else { return false };
+        let Ok(dir) = rows.stat(at.dir) else { return false };
         if dir.attrs.mode & STICKY != 0 && ![0, dir.attrs.uid, found.attrs.uid].contains(&caller.uid) {
             return false;
         }

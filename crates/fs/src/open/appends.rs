@@ -80,6 +80,17 @@ impl WriteCall {
     }
 }
 
+impl Handle {
+    /// Windows appends by writing at the size that it was told. Through a handle that cannot read, that has no other meaning.
+    async fn is_appending_for_windows(&self, offset: u64) -> bool {
+        let has_only_appended = !self.knows_content.load(Ordering::Relaxed) && !self.access.truncate;
+        if self.of_samba().is_none() || self.access.read || !has_only_appended || offset == 0 {
+            return false;
+        }
+        offset == self.file.state.lock().await.size()
+    }
+}
+
 impl FileSystem {
     /// Like [`Self::edit`], for one request of a program's write, which the kernel has put at `offset`.
     /// With `syncs`, the write is to be durable when its call returns.
@@ -111,6 +122,7 @@ impl FileSystem {
                 handle.habit.lock().has_appended_by_flag = true;
                 Edit::Append(data)
             }
+            Edit::Write { data, .. } if handle.is_appending_for_windows(offset).await => Edit::Append(data),
             edit => edit,
         };
         let earlier = *handle.file.half_appended.lock();

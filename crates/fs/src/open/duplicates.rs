@@ -10,8 +10,9 @@
 use std::time::{Duration, Instant};
 
 use crate::callers::inquiry::Inquiry;
+use crate::open::closing::DESCRIPTORS_KNOWN_WITHIN;
 use crate::open::file::{OpenFile, State};
-use crate::open::handles::{DESCRIPTORS_KNOWN_WITHIN, Handle};
+use crate::open::handles::Handle;
 use crate::open::progress::Closing;
 use crate::open::save::Turn;
 use crate::{Edit, FileSystem, HandleId};

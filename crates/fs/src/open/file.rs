@@ -11,11 +11,15 @@ use hawser_tree::{Basis, Ino, Item};
 use tokio::sync::{Mutex, RwLock, watch};
 
 use crate::editors::Editor;
+use crate::file_system::now;
+use crate::fuse::passes::Pass;
 use crate::locks::lost::{Maker, Program};
 use crate::open::appends::HalfAppended;
+use crate::open::held_save::HeldSave;
 use crate::open::overlaps::Overwritten;
 use crate::open::pages::PageCache;
 use crate::open::progress::{Change, Progress, SAVE_AFTER};
+use crate::open::riders::Deferred;
 use crate::open::stage::Stage;
 use crate::open::table::{Cached, OpenFiles};
 use crate::open::truncation::Truncated;
@@ -39,6 +43,7 @@ pub(crate) struct OpenFile {
     pub releasing: RwLock<()>,
     /// Held while the kernel is being brought up to date with it.
     pub refreshing: Mutex<()>,
+    pub pass: Arc<Mutex<Pass>>,
     /// The kernel has read pages of it into its cache.
     pub has_pages: AtomicBool,
     /// Each is closed when such a read ends.
@@ -70,6 +75,12 @@ pub(crate) struct State {
     pub has_other_access: bool,
     /// It is a conflict copy because it was renamed over one while it was open, and so has lost no name to take back.
     pub has_replaced_copy: bool,
+    /// It was created here, under a name that had no file a moment before, and this node has not saved it yet.
+    pub is_new: bool,
+    /// Up to this it needs no room under a quota.
+    pub size_at_open: u64,
+    /// `item` includes them.
+    pub deferred: Option<Deferred>,
     /// How far the site log had got when `item` was read.
     position: Position,
     /// Keeps the bytes of `item` on the disk.
@@ -81,6 +92,8 @@ pub(crate) struct State {
     pub holders: Vec<HandleId>,
     /// Whose writes were last saved here. The history names that user, so whatever continues the save must be theirs too.
     pub saver: Option<u32>,
+    /// This node's last save, until its hold has ended.
+    pub held_save: Option<HeldSave>,
     /// Handles whose writes were thrown away, and the error that their writes and saves now get.
     pub abandoned: HashMap<HandleId, Errno>,
     /// How often unsaved writes have been thrown away.
@@ -123,6 +136,8 @@ pub(crate) struct Unsaved {
     pub overwrites: bool,
     /// What was there, if the stage cuts the file short.
     pub truncated: Option<Truncated>,
+    /// Likewise, if its first writer had emptied the file, and an earlier save has taken that truncation along.
+    pub refilled: Option<Truncated>,
     /// What its ranges were written over.
     pub overwritten: Overwritten,
     /// Those who made them, or may have.
@@ -146,6 +161,7 @@ impl Unsaved {
             writers: HashMap::new(),
             overwrites: false,
             truncated: None,
+            refilled: None,
             overwritten: Overwritten::default(),
             programs: HashSet::new(),
             refused: None,
@@ -173,12 +189,16 @@ impl OpenFile {
             unshown_changes: Vec::new(),
             has_other_access: false,
             has_replaced_copy: false,
+            is_new: false,
+            size_at_open: content.size,
+            deferred: None,
             position,
             _pin,
             unsaved: None,
             stay: None,
             holders: Vec::new(),
             saver: None,
+            held_save: None,
             abandoned: HashMap::new(),
             discards: 0,
             discarded_for: Errno::IO,
@@ -199,6 +219,7 @@ impl OpenFile {
             maker: Default::default(),
             releasing: RwLock::new(()),
             refreshing: Mutex::new(()),
+            pass: Arc::default(),
             has_pages: has_pages.into(),
             page_reads: Default::default(),
             is_database: false.into(),
@@ -311,9 +332,10 @@ impl State {
             return;
         }
         self.position = rows.position();
-        let found = rows.tree().stat(self.item.ino);
+        let found = rows.stat(self.item.ino);
         self.shown = found.is_ok();
-        if let Ok(item) = found {
+        if let Ok(mut item) = found {
+            self.deferred.iter().for_each(|deferred| deferred.apply_to(&mut item));
             if content_of(&item) != self.base() {
                 let (pin, latest) = (site.pin(content_of(&item)), site.view());
                 // The pin has come too late if the version was replaced and reclaimed since `rows`.
@@ -346,11 +368,24 @@ impl State {
         self._pin = site.pin(content_of(&item));
         self.has_other_access |= !item.attrs.same_access(&self.item.attrs);
         self.unshown_changes.clear();
-        let kept_its_number = site.view().tree().stat(self.item.ino).is_ok();
+        let kept_its_number = site.view().stat(self.item.ino).is_ok();
         self.item = Item { ino: if kept_its_number { self.item.ino } else { item.ino }, ..item };
         self.observe(site, &site.view());
-        self.refused_close = None;
+        (self.refused_close, self.is_new) = (None, false);
         self.unsaved.take()
+    }
+
+    /// Changes the attributes of a file that the site no longer shows.
+    pub fn change_unshown(&mut self, changes: Vec<AttrChange>, atime: Option<Time>) {
+        let State { item, unshown_changes, has_other_access, .. } = self;
+        let before = item.attrs.clone();
+        for change in changes {
+            item.mtime = item.attrs.apply(&change).unwrap_or(item.mtime);
+            unshown_changes.retain(|earlier| !earlier.is_of_same_field(&change));
+            unshown_changes.push(change);
+        }
+        *has_other_access |= !before.same_access(&item.attrs);
+        (item.atime, item.ctime) = (atime.unwrap_or(item.atime), now());
     }
 
     fn has_writes_to_discard(&self) -> bool {

@@ -4,18 +4,26 @@
 
 pub(crate) mod appends;
 pub(crate) mod autosave;
+pub(crate) mod closing;
 pub(crate) mod duplicates;
 pub(crate) mod file;
 pub(crate) mod handles;
+mod held_save;
+pub(crate) mod opening;
 pub(crate) mod overlaps;
+pub(crate) mod own_side;
 pub(crate) mod page_copies;
 pub(crate) mod pages;
 pub(crate) mod progress;
+pub(crate) mod read_ahead;
+pub(crate) mod reading;
 pub(crate) mod recovery;
 pub(crate) mod refusals;
+pub(crate) mod riders;
 pub(crate) mod save;
 pub(crate) mod stage;
 pub(crate) mod strays;
 pub(crate) mod table;
 pub(crate) mod truncation;
 pub(crate) mod writers;
+pub(crate) mod writing;

@@ -31,7 +31,7 @@ impl FileSystem {
     async fn make_refuge(&self, uid: u32, gid: u32) -> Result<Ino, CallError> {
         let at = At { dir: Ino::ROOT, name: name(RECOVERED) };
         let all = match self.create_for(uid, at.clone(), Body::Directory, Attrs::new(0o1777, 0, 0)).await {
-            Err(CallError::Exists) => self.0.site.view().tree().lookup(at.dir, &at.name),
+            Err(CallError::Exists) => self.0.site.view().lookup(at.dir, &at.name),
             made => made,
         };
         let dir = all.ok().filter(|all| all.body.is_directory()).map_or(Ino::ROOT, |all| all.ino);

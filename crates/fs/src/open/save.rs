@@ -16,7 +16,10 @@ use crate::editors::{Address, Tie};
 use crate::error::Cause;
 use crate::open::file::{OpenFile, State, Unsaved};
 use crate::open::handles::Handle;
+use crate::open::held_save::HeldSave;
+use crate::open::own_side::OwnSide;
 use crate::open::progress::Change;
+use crate::open::riders;
 use crate::open::stage::Stage;
 use crate::open::truncation::Spared;
 use crate::sqlite::Role;
@@ -116,6 +119,10 @@ impl FileSystem {
         drop(rows);
         let spared = if self.covers_later_save(&state).await? { Spared::Copy } else { spared };
         let has_gained = matches!(spared, Spared::Tail(_)) || state.size() != size;
+        let is_whole = occasion != Occasion::StageFull && spared == Spared::Nothing;
+        let own_side = if is_whole { self.own_side(&state) } else { None };
+        // A save that no program has asked for does not pass the name from one side to another.
+        let own_side = own_side.filter(|own| occasion != Occasion::Unasked || own.has_name());
         let Some(unsaved) = &mut state.unsaved else {
             if occasion == Occasion::Sync && !state.holders.is_empty() {
                 state.holders.clear();
@@ -144,6 +151,7 @@ impl FileSystem {
         drop(state);
 
         let is_last = stage.purpose == Purpose::Last;
+        let appended_at = stage.only_appends().then_some(base.size);
         let built = match self.build(uid, base, tail, stage).await {
             Err(Unbuilt::BaseIsGone) => {
                 let has_moved_on = file.state.lock().await.has_moved_on(site, base).await;
@@ -156,10 +164,16 @@ impl FileSystem {
             Err(Unbuilt::Failed(errno)) => return Err(errno),
             Ok(built) => built,
         };
-        let content = built.as_ref().map_or(Content::EMPTY, |built| built.content);
+        let written = built.as_ref().map_or(Content::EMPTY, |built| built.content);
+        let extended = match &own_side {
+            Some(own) => self.extend_own_side(own, base, written).await,
+            None => None,
+        };
+        let own_side = own_side.filter(|_| extended.is_some());
+        let content = extended.as_ref().map_or(written, |extended| extended.content);
         let securing_since = Instant::now();
         let cargo = site.cargo(content);
-        let apart = built.as_ref().filter(|_| cargo.is_none());
+        let apart = extended.as_ref().or(built.as_ref()).filter(|_| cargo.is_none());
         if let Some(built) = apart.filter(|_| !file.is_unlinked(site)) {
             let secured = match is_last {
                 true => site.secure_all(&[content], Purpose::Last).await,
@@ -178,7 +192,14 @@ impl FileSystem {
         let saved = match file.is_unlinked(site) {
             true => Err(CallError::Unlinked),
             false => self
-                .submit(file.ino, &mut state, content, cargo.unwrap_or_default(), spared, occasion)
+                .submit(
+                    file.ino,
+                    &mut state,
+                    (content, cargo.unwrap_or_default()),
+                    spared,
+                    occasion,
+                    own_side.as_ref(),
+                )
                 .await
                 .inspect_err(|lock_is_lost| self.discard_writes(file, &mut state, *lock_is_lost))?,
         };
@@ -196,11 +217,16 @@ impl FileSystem {
         let item = item.unwrap_or_else(|| Item { body: Body::File(content), mtime, ..state.item.clone() });
         *file.maker.lock() = None;
         file.is_out_of_touch.store(false, Ordering::Relaxed);
-        // The file changes for this node too if it gains another's bytes.
-        if !has_gained {
-            self.0.change_times.lock().note_save(file.ino, item.ctime, ctime);
+        self.0.append_runs.lock().note(&item, appended_at);
+        if own_side.is_some() {
+            state.saved_elsewhere(site, written);
+        } else {
+            // The file changes for this node too if it gains another's bytes.
+            if !has_gained {
+                self.0.change_times.lock().note_save(file.ino, item.ctime, ctime);
+            }
+            self.finish_save(&mut state, item, occasion);
         }
-        self.finish_save(&mut state, item, occasion);
         drop(state);
         if apart.is_some() && !file.is_unlinked(site) && securing_since.elapsed() > SURELY_KEPT_FOR {
             // The save has taken effect, so it is too late to refuse it.
@@ -256,10 +282,10 @@ impl FileSystem {
         &self,
         file: Ino,
         state: &mut State,
-        content: Content,
-        cargo: Cargo,
+        (content, cargo): (Content, Cargo),
         spared: Spared,
         occasion: Occasion,
+        own_side: Option<&OwnSide>,
     ) -> Result<Result<Option<Item>, CallError>> {
         let role = self.role_of(&state.item);
         let is_asked = match role.companion {
@@ -291,9 +317,10 @@ impl FileSystem {
         let blind = writers().find(|handle| handle.is_blind.load(Ordering::Relaxed));
         let emptier = blind.as_ref().filter(|_| content.size == 0).and_then(|it| it.editor());
         if let Some(at) = emptier.and_then(|_| self.0.site.view().tree().locate(ino)) {
-            let name = Address::new(&self.0.site.view().tree(), &at, |_| None);
+            let name = Address::new(&self.0.site.view(), &at, |_| None);
             self.announce_removal(emptier, &at, name).await;
         }
+        let (riders, releases) = self.riders(state);
         let save = Save {
             ino,
             content,
@@ -312,14 +339,25 @@ impl FileSystem {
             writing,
             public: None,
             claim: role.claims && content.size > 0,
+            riders,
+            in_place_of: None,
         };
-        let call = Call::Save(save.clone());
+        let save = if let Some(own) = own_side { own.redirect(save) } else { save };
+        let (call, began) = (Call::Save(save.clone()), Instant::now());
         let is_stopped = || self.has_unlocked_writes(file, state);
         let saved = match self.call_unless(is_stopped, unsaved.uid, call, cargo.clone()).await? {
+            // Nothing has been changed, and the fault may be a rider's.
+            Err(_) if !save.riders.is_empty() => {
+                drop(releases);
+                self.send_deferred(state).await?;
+                return Ok(Err(CallError::Changed));
+            }
             Err(CallError::Forgotten) => self.recover(unsaved.uid, &state.item, save, cargo).await,
             result => result,
         };
         if saved.is_ok() {
+            self.0.releases.note_round(began.elapsed());
+            riders::arrived(state, releases);
             state.progress.told = writing;
         }
         Ok(saved)
@@ -388,7 +426,7 @@ impl FileSystem {
 
     fn finish_save(&self, state: &mut State, item: Item, occasion: Occasion) {
         let (site, seen, number) = (&self.0.site, item.seen, state.item.ino);
-        let was_empty = state.base().size == 0;
+        let (was_empty, body) = (state.base().size == 0, item.body.clone());
         let Unsaved { writers, by_real_name, uid, .. } =
             state.saved_as(site, item).expect("only the holder of the turn takes it");
         state.saver = Some(uid);
@@ -414,8 +452,10 @@ impl FileSystem {
         let at =
             if by_real_name { view.locate_original(state.item.ino) } else { view.locate(state.item.ino) };
         if let Some(at) = at {
-            let name = Address::new(&view, &at, |_| None);
-            writers.into_values().for_each(|editor| self.0.editors.lock().saw(editor, name, seen, Tie::Used));
+            let name = Address::new(&rows, &at, |_| None);
+            let editors = Vec::from_iter(writers.into_values().flatten());
+            editors.iter().for_each(|editor| self.0.editors.lock().saw(Some(*editor), name, seen, Tie::Used));
+            state.held_save = (occasion != Occasion::Sync).then_some(HeldSave { editors, name, seen, body });
         }
     }
 
@@ -452,22 +492,28 @@ impl FileSystem {
             let wiped_out = if is_whole { state.progress.note_finished(handle.id) } else { Vec::new() };
             state.holders.retain(|holder| !wiped_out.contains(holder));
         }
+        let Item { ino, seen, .. } = state.item;
+        // A crash would seal it as it is, and no lock waits for the release.
+        let may_wait = seen.version == seen.object.0
+            && state.progress.told.is_finished
+            && !self.0.site.is_locked_here(handle.file.ino);
         let was_last = state.holders == [handle.id];
+        let held_save = state.held_save.take_if(|_| was_last);
         state.progress.includes_save &= !was_last;
         state.holders.retain(|holder| *holder != handle.id);
         let is_finished = state.progress.forget(handle.id)
             && state.progress.change() != Change::Grown
             && state.item.attrs.xattrs.contains_key(UNFINISHED_XATTR);
-        let ino = state.item.ino;
         drop(state);
         if is_finished {
             self.mark_unfinished(handle.uid, &handle.file, false).await;
         }
         if was_last && is_broken_off {
             drop(self.0.site.call(handle.uid, Call::Break { ino, node: self.0.site.node() }).await);
-        } else if was_last {
+        } else if was_last && !(may_wait && self.release_with_next_save(handle.uid, ino).await) {
             self.end_hold(handle.uid, ino).await;
         }
+        held_save.into_iter().for_each(|save| self.note_final_version(ino, save));
     }
 
     /// Ends this node's hold on what has been saved, though the file stays open.

@@ -23,7 +23,7 @@ pub(crate) async fn release_strays(site: Site, files: OpenFiles, creating: Arc<R
         tokio::time::sleep(SWEEP_EVERY).await;
         let rows = site.view();
         let held = rows.tree().held_by(site.node());
-        let mut strays: Vec<Item> = held.into_iter().filter_map(|ino| rows.tree().stat(ino).ok()).collect();
+        let mut strays: Vec<Item> = held.into_iter().filter_map(|ino| rows.stat(ino).ok()).collect();
         drop_those_in_use(&mut strays, &rows, &files);
         // A file looks the same while its create or its release is under way, so it must be seen twice.
         let earlier = std::mem::replace(&mut suspects, strays.iter().map(|item| item.ino).collect());
@@ -46,7 +46,7 @@ pub(crate) async fn release_strays(site: Site, files: OpenFiles, creating: Arc<R
             }
             // A merged file may be held under any of its numbers.
             let mut held = site.view().tree().held_by(site.node());
-            held.retain(|number| rows.tree().stat(*number).is_ok_and(|shown| shown.ino == ino));
+            held.retain(|number| rows.stat(*number).is_ok_and(|shown| shown.ino == ino));
             for ino in held {
                 tracing::warn!(ino = ino.0, "releasing a file that no handle was holding");
                 drop(site.call(uid, Call::Release { ino, node: site.node() }).await);
@@ -74,5 +74,5 @@ fn drop_those_in_use(held: &mut Vec<Item>, rows: &View, files: &OpenFiles) {
 
 /// Merged files go by the least of their numbers.
 fn as_shown(rows: &View, inos: Vec<Ino>) -> HashSet<Ino> {
-    inos.into_iter().filter_map(|ino| Some(rows.tree().stat(ino).ok()?.ino)).collect()
+    inos.into_iter().filter_map(|ino| Some(rows.stat(ino).ok()?.ino)).collect()
 }

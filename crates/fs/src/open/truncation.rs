@@ -34,8 +34,26 @@ impl State {
         Truncated { content: self.base(), saves: rows.tree().last_saves(self.item.ino) }
     }
 
+    /// A rewrite whose truncation has been saved already is still one, when it meets another node's.
+    fn empty_again(&mut self, rows: &View) {
+        let Some(unsaved) = self.unsaved.as_mut().filter(|it| self.shown && it.truncated.is_none()) else {
+            return;
+        };
+        let is_rewritten = |then: &mut Truncated| {
+            let now = rows.tree().last_saves(self.item.ino);
+            now.rewritten_at != then.saves.rewritten_at && now.latest == Some(Manner::Rewrite)
+        };
+        unsaved.truncated = unsaved.refilled.take_if(is_rewritten);
+        if unsaved.truncated.is_some() {
+            Arc::get_mut(&mut unsaved.stage).expect("no save is in progress").leave_out_base();
+            unsaved.overwritten.remove(0..u64::MAX);
+            self.pages.outdate();
+        }
+    }
+
     /// Readies the stage to be saved over the file as `rows` have it.
     pub fn order_truncation(&mut self, rows: &View) -> Spared {
+        self.empty_again(rows);
         let Some(then) = self.unsaved.as_ref().and_then(|unsaved| unsaved.truncated).filter(|_| self.shown)
         else {
             return Spared::Nothing;

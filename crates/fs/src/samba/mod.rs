@@ -16,7 +16,8 @@ use crate::callers::process::Process;
 use crate::editors::{Address, Moved};
 use crate::error::Cause;
 use crate::names::respelling::spelling;
-use crate::open::handles::{DESCRIPTORS_KNOWN_WITHIN, Handle};
+use crate::open::closing::DESCRIPTORS_KNOWN_WITHIN;
+use crate::open::handles::Handle;
 use crate::recent::Recent;
 use crate::samba::stand_ins::{with_stand_ins, without_stand_ins};
 use crate::{Caller, Errno, FileSystem, HandleId, Metadata, Result};
@@ -129,7 +130,7 @@ impl FileSystem {
         let rows = self.0.site.fresh().await;
         let view = rows.tree();
         let Ok(present) = view.lookup(at.dir, &at.name) else { return false };
-        let name = self.address_in(&view, caller, at);
+        let name = self.address_in(&rows, caller, at);
         let mut open = self.0.documents.lock().other_versions((client, name), present.ino);
         open.extend(by_path.iter().filter(|ino| **ino != present.ino));
         // It has become a copy, has been moved elsewhere, or has given way to another site's version.

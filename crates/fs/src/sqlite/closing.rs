@@ -26,7 +26,7 @@ impl FileSystem {
         let Some((Companion::Journal | Companion::Wal, name)) = Companion::of(companion) else {
             return Ok(());
         };
-        let database = self.0.site.view().tree().lookup(dir, &name).ok();
+        let database = self.0.site.view().lookup(dir, &name).ok();
         let database = database.filter(|database| self.0.site.is_locked_here(database.ino));
         let Some(database) = database.and_then(|database| self.0.files.get(database.ino)) else {
             return Ok(());
@@ -53,7 +53,7 @@ impl FileSystem {
     fn database_with_companion(&self, file: &Item) -> Option<(Item, Companion, Item)> {
         let rows = self.0.site.view();
         // It may have got another name since its handle last looked.
-        let file = rows.tree().stat(file.ino).unwrap_or_else(|_| file.clone());
+        let file = rows.stat(file.ino).unwrap_or_else(|_| file.clone());
         let database = rows.tree().database_of(&file.place).map_or(file, |(_, it)| it);
         let find = |kind| Some((kind, rows.tree().companion_of(&database.place, kind)?));
         let (kind, companion) = find(Companion::Wal).or_else(|| find(Companion::Journal))?;
@@ -97,7 +97,7 @@ impl FileSystem {
     /// time, since another site's version may take its name as soon as it is not.
     fn is_in_use(&self, file: Ino) -> bool {
         let rows = self.0.site.view();
-        let found = rows.tree().stat(file).ok().and_then(|file| self.database_with_companion(&file));
+        let found = rows.stat(file).ok().and_then(|file| self.database_with_companion(&file));
         found.is_some_and(|(database, ..)| rows.tree().is_locked(database.ino))
     }
 
@@ -112,7 +112,7 @@ impl FileSystem {
 
     async fn try_to_clear_up(&self, part: Ino, claim: bool) -> Result<()> {
         let (site, rows) = (&self.0.site, self.0.site.view());
-        let found = rows.tree().stat(part).ok().and_then(|file| self.database_with_companion(&file));
+        let found = rows.stat(part).ok().and_then(|file| self.database_with_companion(&file));
         let Some((database, kind, companion)) = found else { return Ok(()) };
         let (&Body::File(old), &Body::File(pages)) = (&database.body, &companion.body) else { return Ok(()) };
         // What has come from another site is that site's to go on with.
@@ -162,7 +162,7 @@ pub(crate) async fn clear_up_after_dead_nodes(shared: Weak<Shared>) {
         site.ready().await;
         let held = site.view().tree().held_by(NO_NODE);
         for ino in held {
-            let Ok(file) = site.view().tree().stat(ino) else { continue };
+            let Ok(file) = site.view().stat(ino) else { continue };
             if !fs.is_in_use(ino) && fs.clear_up(ino, false).await {
                 // It can fail only if the file is gone, and its hold with it.
                 drop(site.call(file.attrs.uid, Call::Release { ino, node: NO_NODE }).await);

@@ -29,7 +29,7 @@ impl Pages {
             let from = found_at[&(offset / page_bytes + 1)];
             store.read_at(companion, from, page).map(drop).map_err(std::io::Error::other)
         };
-        store.edit(database, (count * page_bytes).min(crate::open::handles::MAX_FILE_BYTES), &patches, read)
+        store.edit(database, (count * page_bytes).min(crate::open::writing::MAX_FILE_BYTES), &patches, read)
     }
 }
 

@@ -8,6 +8,7 @@ mod mappings;
 mod nodes;
 mod overlaps;
 mod reclaiming;
+mod riders;
 mod sites;
 mod support;
 mod truncation;

@@ -139,6 +139,25 @@ async fn a_rewrite_replaces_its_programs_conflict_copy_only_if_that_had_the_whol
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_program_knows_its_save_though_the_one_before_was_sealed_ahead_of_its_release() {
+    let (shore, [office]) = site().await;
+    let vessel = vessel_of(&shore).await;
+    let (aboard, editor) = (Node::of(&vessel, 0), Caller { thread: std::process::id(), ..USER });
+    trade([&shore, &vessel]).await;
+    office.put("f", "").await;
+    aboard.put("f", "...").await;
+    for (access, text) in [(UPDATE, "one"), (REWRITE, "two")] {
+        let handle = aboard.open(editor, aboard.stat("f").await.ino, access).await.unwrap().handle;
+        aboard.write(handle, 0, text).await;
+        aboard.close(handle, NOBODY).await.unwrap();
+        vessel.site(0).execute(Command::Seal).await.unwrap();
+        aboard.release(handle).await.unwrap();
+        trade([&shore, &vessel]).await;
+    }
+    assert_eq!(aboard.texts().await, ["two", ""]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_change_of_attributes_follows_a_file_that_was_replaced_since_its_lookup_unless_its_rights_differ() {
     let (shore, [a]) = site().await;
     let vessel = vessel_of(&shore).await;

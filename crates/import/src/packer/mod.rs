@@ -21,6 +21,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 use self::finish::Described;
+pub(crate) use self::waiting::{LOG_MAGIC, may_be_log};
 use crate::memory::{Directories, Originals};
 use crate::report::{Extent, Finding};
 use crate::{Error, attributes, join};
@@ -151,7 +152,8 @@ impl Packer {
         if let Some(item) = alike.as_ref().filter(|_| !self.is_archive) {
             return self.keep(parcel, item);
         }
-        match open().map_err(Error::Source).and_then(|reader| self.store(reader)) {
+        let store = |reader| store(&self.site, reader, &mut self.buffer, || self.sender.is_closed());
+        match open().map_err(Error::Source).and_then(store) {
             Ok(saved) if saved.content.size == size => match (alike, Body::File(saved.content)) {
                 (Some(item), body) if item.body == body => self.keep(parcel, &item),
                 (_, body) => self.pack(Parcel { body, saved: Some(saved), ..parcel }),
@@ -220,9 +222,8 @@ impl Packer {
         let Found { path: source, mtime, mut attrs, mut losses } = found;
         let path = self.names(source).and_then(|path| {
             losses.extend(attributes::adapt(&mut attrs, &body)?);
-            if description_bytes(&body, &attrs) > MAX_DESCRIPTION_BYTES {
-                return Err("its extended attributes, or its link, are too large".into());
-            } else if path == self.to && !body.is_directory() {
+            check_size(&body, &attrs)?;
+            if path == self.to && !body.is_directory() {
                 return Err("it has no name".into());
             }
             Ok(path)
@@ -384,17 +385,6 @@ impl Packer {
         if full { self.send() } else { Ok(()) }
     }
 
-    fn store(&mut self, mut reader: impl Read) -> Result<Saved, Error> {
-        let mut writer = self.site.content().writer(Purpose::Save);
-        while !self.sender.is_closed() {
-            match reader.read(&mut self.buffer)? {
-                0 => return Ok(writer.finish()?),
-                read => writer.write(&self.buffer[..read])?,
-            }
-        }
-        Err(Error::Abandoned)
-    }
-
     /// The path in the tree of a path in the source, which may be hostile.
     fn names(&self, path: &Path) -> Result<Vec<Name>, String> {
         if path.as_os_str().len() > MAX_PATH_BYTES {
@@ -448,10 +438,32 @@ impl Parcel {
         if !self.body.is_directory() && there.mtime.parts().0 != self.mtime.parts().0 {
             self.losses.push("the tree has it with another time".into());
         }
-        if self.attrs.xattrs.iter().any(|(name, value)| there.attrs.xattrs.get(name) != Some(value)) {
+        if self.attrs.xattrs != there.attrs.xattrs {
             self.losses.push("the tree has it with other extended attributes".into());
         }
     }
+}
+
+/// Stores all that `reader` has on this node.
+pub(crate) fn store(
+    site: &Site,
+    mut reader: impl Read,
+    buffer: &mut [u8],
+    is_abandoned: impl Fn() -> bool,
+) -> Result<Saved, Error> {
+    let mut writer = site.content().writer(Purpose::Save);
+    while !is_abandoned() {
+        match reader.read(buffer)? {
+            0 => return Ok(writer.finish()?),
+            read => writer.write(&buffer[..read])?,
+        }
+    }
+    Err(Error::Abandoned)
+}
+
+pub(crate) fn check_size(body: &Body, attrs: &Attrs) -> Result<(), &'static str> {
+    let fits = description_bytes(body, attrs) <= MAX_DESCRIPTION_BYTES;
+    fits.then_some(()).ok_or("its extended attributes, or its link, are too large")
 }
 
 fn short(extent: Extent, reason: impl Display) -> Finding {
@@ -477,7 +489,7 @@ fn respell(view: &View, path: &mut [Name]) {
 }
 
 /// Whether the directory `there` keeps out everybody whom `top` does, other than the `importer`.
-fn is_as_closed(there: &Attrs, top: &Attrs, importer: u32) -> bool {
+pub(crate) fn is_as_closed(there: &Attrs, top: &Attrs, importer: u32) -> bool {
     let is_for_one = there.mode & 0o077 == 0 && [0, importer, top.uid].contains(&there.uid);
     top.barrier().is_none() || top.barrier() == there.barrier() || is_for_one
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 /// Credit that an idle sender may save up, which makes good the coarseness of timers.
 const BURST: Duration = Duration::from_millis(50);
 /// What a byte costs on the wire, with headers, acknowledgements and the odd lost packet.
-const WIRE_COST: f64 = 1.07;
+pub(super) const WIRE_COST: f64 = 1.07;
 /// No share is so small that a peer cannot show that it wants more.
 const LEAST_SHARE: u64 = 1000;
 

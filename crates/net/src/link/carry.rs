@@ -8,7 +8,6 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::{Bytes, BytesMut};
@@ -21,6 +20,7 @@ use super::cap::Throttle;
 use super::pulse::{Health, Pulse};
 use super::quic::Path;
 use super::stall::Flow;
+use super::turns::Turns;
 use super::{FAR_AWAY, LANES, Lane, MAX_MESSAGE_BYTES};
 use crate::{LONGEST_ROUND_TRIP, Stream, violation};
 
@@ -30,8 +30,6 @@ const TCP_FRAGMENT_BYTES: usize = 8 << 10;
 const WINDOW_BYTES: usize = 16 << 20;
 /// Signals that wait to be written. A ping that finds no room is not needed.
 const QUEUED_SIGNALS: usize = 8;
-/// `control` and `wants`.
-const SMALL_LANES: usize = 2;
 
 /// A link with a shorter round trip is taken for a local network's, until it turns out to be slower.
 const NEARBY: Duration = Duration::from_millis(15);
@@ -314,13 +312,14 @@ impl Carrier {
         &self,
         mut writers: Vec<Writer>,
         mut signals: mpsc::Receiver<Frame>,
-        mut queues: Vec<mpsc::Receiver<Frame>>,
+        queues: Vec<mpsc::Receiver<Frame>>,
     ) -> io::Result<()> {
+        let mut turns = Turns::new(queues);
         loop {
             let frame = tokio::select! {
                 biased;
                 signal = signals.recv() => signal,
-                fragment = self.next_fragment(&mut queues) => fragment,
+                fragment = self.next_fragment(&mut turns) => fragment,
             };
             let frame = frame.ok_or_else(|| closed(()))?;
             let (now, bytes) = (Instant::now(), frame.encode());
@@ -334,28 +333,19 @@ impl Carrier {
         }
     }
 
-    async fn next_fragment(&self, queues: &mut [mpsc::Receiver<Frame>]) -> Option<Frame> {
-        let most_urgent = async |queues: &mut [mpsc::Receiver<Frame>]| {
-            let poll = |context: &mut Context| {
-                let mut polls = queues.iter_mut().map(|queue| queue.poll_recv(context));
-                polls.find(Poll::is_ready).unwrap_or(Poll::Pending)
-            };
-            std::future::poll_fn(poll).await
-        };
+    async fn next_fragment(&self, turns: &mut Turns) -> Option<Frame> {
         // The lane that was just served gets the chance to offer its next fragment.
         tokio::task::yield_now().await;
         let free_at = self.site_cap.lock().free_at.max(self.allowance.lock().free_at);
         if free_at > Instant::now() {
             tokio::time::sleep_until(free_at.into()).await;
         }
-        let Some(path) = &self.path else { return most_urgent(queues).await };
-        // QUIC itself sends the small lanes ahead of whatever is waiting.
-        let (small, large) = queues.split_at_mut(SMALL_LANES);
-        tokio::select! {
-            biased;
-            fragment = most_urgent(small) => fragment,
-            fragment = async { path.governor.room().await; most_urgent(large).await } => fragment,
-        }
+        let room = async {
+            if let Some(path) = &self.path {
+                path.governor.room().await;
+            }
+        };
+        turns.next(room).await
     }
 
     /// Never waits for a lane's reader, so that signs of life always get through.
@@ -376,6 +366,7 @@ impl Carrier {
                     if last {
                         self.has_received.store(true, Relaxed);
                         let message = std::mem::take(&mut partial[lane]).freeze();
+                        tracing::trace!(lane, bytes = message.len(), "received");
                         let room = self.may_receive[lane].try_acquire_many(charge(&message));
                         room.map_err(|_| violation("a lane's window was overrun"))?.forget();
                         inboxes[lane].send(message).map_err(closed)?;

@@ -288,6 +288,7 @@ impl Keeper {
         let for_absence = match peer.spared {
             _ if alone || peer.vital => Duration::ZERO,
             true if self.thrift.lock().wants_more() => Duration::ZERO,
+            true if peer.knocked_at.is_some_and(|at| self.thrift.lock().is_overdue(at)) => Duration::ZERO,
             true => LONGEST_PAUSE,
             false => peer.last_well.elapsed() / 30,
         };

@@ -80,10 +80,10 @@ impl Governor {
         self.0.state.lock().pace.clone()
     }
 
-    /// The present rate, and whether the link has ever been full.
+    /// The rate that it has shown, and whether the link has ever been full.
     pub(super) fn rate(&self) -> (u64, bool) {
         let pace = &self.0.state.lock().pace;
-        (pace.rate() as u64, pace.has_queued())
+        (pace.proved_rate().unwrap_or(pace.rate()) as u64, pace.has_queued())
     }
 
     pub(super) fn is_swamped(&self) -> bool {

@@ -18,7 +18,7 @@ use super::carry::{Carrier, Frame, Wire};
 use super::peer::{Held, PeerState, Traffic, Trouble};
 use super::pulse::{self, Health};
 use super::stall::Flow;
-use super::thrift::Thrift;
+use super::thrift::{Appetite, Thrift};
 use super::{Link, Port, Visits, dial};
 use crate::{Names, Net};
 
@@ -55,7 +55,6 @@ pub(crate) struct Keeper {
     pub(super) identity: Identity,
     pub(super) udp: Option<Arc<Port>>,
     pub(super) names: Names,
-    cap: Option<NonZeroU64>,
     /// See [`Net::distrust`].
     distrusted: HashMap<SiteId, u32>,
     /// See [`Links::take_word_of_retirement`].
@@ -90,7 +89,6 @@ impl Net {
             identity: self.shared.identity.clone(),
             udp: self.shared.udp.clone(),
             names: self.shared.names.clone(),
-            cap,
             distrusted: self.shared.distrusted.lock().clone(),
             retirement: Mutex::default(),
             visits: self.shared.visits.clone(),
@@ -142,9 +140,9 @@ impl Links {
         peers.get(&site).and_then(|peer| peer.link.as_ref()).is_some_and(|held| held.carrier.lags())
     }
 
-    /// Says whether there is enough to send or fetch to be worth a link to every site.
-    pub fn set_busy(&self, is_busy: bool) {
-        self.keeper.thrift.lock().is_busy = is_busy;
+    /// Says which distant links are worth their handshakes.
+    pub fn set_appetite(&self, appetite: Appetite) {
+        self.keeper.thrift.lock().appetite = appetite;
     }
 
     /// Says which sites are in touch by another way. They are not dialled, and count as [spared](Self::spared).
@@ -157,7 +155,7 @@ impl Links {
                 continue;
             }
             let since = *peer.needless_since.get_or_insert(now);
-            (peer.spared, peer.last_well) = (true, now);
+            (peer.spared, peer.knocked_at, peer.last_well) = (true, None, now);
             if let Some(held) = peer
                 .link
                 .as_ref()
@@ -166,6 +164,18 @@ impl Links {
                 held.closed.cancel();
             }
         }
+    }
+
+    /// Changes the cap that these were opened with.
+    pub fn set_cap(&self, cap: Option<NonZeroU64>) {
+        if std::mem::replace(&mut self.keeper.outgoing.lock().rate, cap) != cap {
+            self.keeper.tell_of_new_cap();
+        }
+    }
+
+    /// The IP bytes that have been sent and received, also on links that have ended.
+    pub fn carried(&self) -> (u64, u64) {
+        self.keeper.peers.lock().values().map(PeerState::carried).fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1))
     }
 
     /// For each site that has a link.
@@ -248,16 +258,17 @@ impl Keeper {
         }
         let (carrier, carrying) = Carrier::new(wire, lanes, dialler != site, self.outgoing.clone());
         let since = Instant::now();
-        peer.spared = false;
+        (peer.spared, peer.knocked_at) = (false, None);
         let held = peer.link.insert(Held {
             carrier: carrier.clone(),
             dialler,
             since,
             closed: closed.clone(),
             allowed: None,
+            cap: None,
             counted: 0,
         });
-        self.cap.inspect(|cap| held.allow(cap.get()));
+        held.follow_cap(self.cap());
         drop(peers);
         let _ = self.opened.try_send(link);
         tokio::spawn(async move {
@@ -294,10 +305,23 @@ impl Keeper {
         loop {
             tokio::time::sleep(BEAT).await;
             self.take_pulses(Instant::now());
-            if let Some(cap) = self.cap.filter(|_| shared_out.elapsed() >= SHARE_OUT_EVERY) {
+            if let Some(cap) = self.cap().filter(|_| shared_out.elapsed() >= SHARE_OUT_EVERY) {
                 self.share_out(cap.get(), std::mem::replace(&mut shared_out, Instant::now()).elapsed());
             }
+            self.tell_of_new_cap();
             self.beat.send_replace(());
+        }
+    }
+
+    fn cap(&self) -> Option<NonZeroU64> {
+        self.outgoing.lock().rate
+    }
+
+    /// A signal may find no room, so this is tried at each beat.
+    fn tell_of_new_cap(&self) {
+        let cap = self.cap();
+        for held in self.peers.lock().values_mut().filter_map(|peer| peer.link.as_mut()) {
+            held.follow_cap(cap);
         }
     }
 

@@ -5,7 +5,7 @@
 //! - `keeper` holds one link to each site, `dial` opens them, and `thrift` says which can wait.
 //! - `peer` knows why a site has none, `stall` whether one moves bytes, and `choice` what the next should run over.
 //! - `reach` tells a node that is not the gateway which sites it could link to.
-//! - `carry` moves the lanes over streams: those of `quic`, or one TCP connection where UDP is blocked.
+//! - `carry` moves the lanes over streams: those of `quic`, or one TCP connection where UDP is blocked. `turns` says which goes next.
 //! - `pace` decides how fast to send (`governor` fits it into QUIC), `cap` how fast at most, and `pulse` whether the other end is there.
 
 mod cap;
@@ -21,6 +21,7 @@ mod quic;
 mod reach;
 mod stall;
 mod thrift;
+mod turns;
 
 use std::array;
 use std::sync::Arc;
@@ -39,6 +40,7 @@ pub use keeper::{Links, Route};
 pub use peer::{Traffic, Trouble};
 pub(crate) use quic::Port;
 pub(crate) use reach::Visits;
+pub use thrift::Appetite;
 pub(crate) use thrift::answer_knock;
 
 /// The longest message on a lane. Sending a longer one closes the link.
@@ -58,7 +60,7 @@ pub struct Link {
     pub round_trip: Duration,
     /// Small questions and answers.
     pub control: Lane,
-    /// Requests for content.
+    /// Requests for content, and small fresh saves. It leaves half of the link to the next two.
     pub wants: Lane,
     /// Log entries.
     pub log: Lane,
@@ -125,6 +127,7 @@ impl LaneSender {
 impl Slot<'_> {
     /// Queues `message`.
     pub fn send(self, message: Bytes) {
+        crate::bulk::note_moved(message.len());
         self.0.send(message);
     }
 }

@@ -128,6 +128,11 @@ impl Pace {
         self.rate.unwrap_or(FIRST_RATE / self.round_trip)
     }
 
+    /// A climb has proved only part of its rate.
+    pub(super) fn proved_rate(&self) -> Option<f64> {
+        self.rate.map(|rate| if self.phase == Phase::Climb { rate / CLIMB_GAIN } else { rate })
+    }
+
     /// Whether the link has ever been full.
     pub(super) fn has_queued(&self) -> bool {
         self.last_queued > 0.0
@@ -164,9 +169,7 @@ impl Pace {
     /// would otherwise spend its time speeding up, and overshoot each time.
     pub(super) fn resume(&mut self, now: f64, earlier: &Self) {
         let same_path = (0.4..1.5).contains(&(self.round_trip / earlier.round_trip)) && !earlier.is_swamped();
-        // A climb has proved only part of its rate.
-        let proved = if earlier.phase == Phase::Climb { 1.0 / CLIMB_GAIN } else { 1.0 };
-        self.rate = earlier.rate.map(|rate| rate * proved).filter(|rate| same_path && *rate > self.rate());
+        self.rate = earlier.proved_rate().filter(|rate| same_path && *rate > self.rate());
         if self.rate.is_some() && earlier.phase != Phase::Climb {
             (self.phase, self.last_queued, self.last_bearable) =
                 (Phase::Cruise, now + 4.0 * self.round_trip, now);

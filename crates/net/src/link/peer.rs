@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use hawser_model::SiteId;
@@ -57,6 +57,8 @@ pub(super) struct PeerState {
     pub(super) round_trip: Duration,
     /// It was last reached with a knock, and neither end needed a link.
     pub(super) spared: bool,
+    /// When that was first so, since it last had a link, was needless or could not be reached.
+    pub(super) knocked_at: Option<Instant>,
     /// Since when it has been in touch by another way. See [`super::Links::set_needless`].
     pub(super) needless_since: Option<Instant>,
     pub(super) choice: Choice,
@@ -68,6 +70,8 @@ pub(super) struct PeerState {
     /// How the last attempt at each address failed, since a link was last well.
     pub(super) failures: BTreeMap<String, String>,
     stalled_since: Option<Instant>,
+    /// See [`Self::carried`].
+    carried_earlier: (u64, u64),
 }
 
 pub(super) struct Held {
@@ -77,6 +81,8 @@ pub(super) struct Held {
     pub(super) closed: CancellationToken,
     /// The share of the cap that the peer has been told.
     pub(super) allowed: Option<u64>,
+    /// The cap that it is a share of.
+    pub(super) cap: Option<NonZeroU64>,
     /// How many bytes had been received when the cap was last shared out.
     pub(super) counted: u64,
 }
@@ -88,6 +94,7 @@ impl Default for PeerState {
             pace: None,
             round_trip: Duration::ZERO,
             spared: false,
+            knocked_at: None,
             needless_since: None,
             choice: Choice::default(),
             last_well: Instant::now(),
@@ -97,6 +104,7 @@ impl Default for PeerState {
             takes_turns: false,
             failures: BTreeMap::new(),
             stalled_since: None,
+            carried_earlier: (0, 0),
         }
     }
 }
@@ -105,6 +113,13 @@ impl Held {
     pub(super) fn allow(&mut self, share: u64) {
         if NonZeroU64::new(share).is_some_and(|share| self.carrier.signal(Frame::Allowance(share))) {
             self.allowed = Some(share);
+        }
+    }
+
+    /// Lets the peer have all of a new cap, until that is next shared out.
+    pub(super) fn follow_cap(&mut self, cap: Option<NonZeroU64>) {
+        if self.cap != cap && self.carrier.signal(Frame::Allowance(cap.unwrap_or(NonZeroU64::MAX))) {
+            (self.cap, self.allowed) = (cap, cap.map(NonZeroU64::get));
         }
     }
 
@@ -138,6 +153,17 @@ impl PeerState {
         self.link.as_ref().map_or(Health::Dead, |held| held.carrier.health())
     }
 
+    /// The IP bytes that all its links have sent and received. TCP does not tell, so there they are reckoned.
+    pub(super) fn carried(&self) -> (u64, u64) {
+        let reckoned = |bytes: &AtomicU64| (bytes.load(Relaxed) as f64 * super::cap::WIRE_COST) as u64;
+        let (sent, received) =
+            self.link.as_ref().map_or((0, 0), |Held { carrier, .. }| match &carrier.path {
+                Some(path) => path.carried(),
+                None => (reckoned(&carrier.sent), reckoned(&carrier.received)),
+            });
+        (self.carried_earlier.0 + sent, self.carried_earlier.1 + received)
+    }
+
     /// Takes note of a link that is well.
     pub(super) fn observe(&mut self, now: Instant) {
         let Some(held) = self.link.as_ref().filter(|held| held.carrier.health() == Health::Well) else {
@@ -155,6 +181,7 @@ impl PeerState {
 
     /// Closes the link, and holds it against its transport if it had failed.
     pub(super) fn close_link(&mut self) -> Option<Held> {
+        self.carried_earlier = self.carried();
         let (now, held) = (Instant::now(), self.link.take()?);
         let is_stalled = held.carrier.flow(now) == Flow::Stalled;
         // Over TCP, the end whose bytes are stuck still hears the other, and sees only that it hangs up.
@@ -176,7 +203,7 @@ impl PeerState {
     /// Nothing took a connection at `address`.
     pub(super) fn note_unreached(&mut self, address: &str) {
         if !self.gateway_was_elsewhere(address) {
-            self.spared = false;
+            (self.spared, self.knocked_at) = (false, None);
             self.choice.unreached();
         }
     }

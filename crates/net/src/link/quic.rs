@@ -77,6 +77,8 @@ impl Port {
         server.max_incoming(256).incoming_buffer_size_total(1 << 20);
         let mut config = quinn::EndpointConfig::default();
         config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(4)));
+        let runtime = crate::bulk::runtime();
+        let _entered = runtime.enter();
         let endpoint = Endpoint::new(config, Some(server.clone()), socket, Arc::new(quinn::TokioRuntime))?;
         Ok(Self { endpoint, client: client.into(), server, wide: WidePaths::default() })
     }
@@ -197,6 +199,14 @@ impl Path {
                 unacknowledged_since,
             },
         )
+    }
+
+    /// The IP bytes that have been sent and received.
+    pub(super) fn carried(&self) -> (u64, u64) {
+        let header_bytes =
+            if self.connection.remote_address().ip().to_canonical().is_ipv4() { 28 } else { 48 };
+        let quinn::ConnectionStats { udp_tx, udp_rx, .. } = self.connection.stats();
+        [udp_tx, udp_rx].map(|udp| udp.bytes + header_bytes * udp.datagrams).into()
     }
 
     /// Grows whenever the other end shows that it is there.

@@ -1,7 +1,7 @@
 //! Which lost links can wait.
 //!
-//! A handshake costs kilobytes, and a vessel's link comes and goes. While little is happening, the link to
-//! the primary carries all of it. So a distant link is opened again only once one of its ends needs it.
+//! A handshake costs kilobytes, and a vessel's link comes and goes. Its links to the primary and
+//! to one other office carry everything. So a distant link is opened only once one of its ends needs it.
 //! An end that does not, *knocks* now and then: one byte over TCP, and one back that says whether the other
 //! does. That end may be unable to dial. Neither byte is authenticated, and forging one gains only a delay.
 
@@ -26,11 +26,27 @@ const KNOCK: u8 = b'?';
 const FEW_PEERS: usize = 3;
 /// Time enough for a link to open.
 const OPENING: Duration = Duration::from_secs(5);
+/// The first link on offer becomes the standby. A random wait of up to this keeps all vessels from taking the same.
+const SHUFFLE: Duration = Duration::from_millis(200);
+
+/// Which distant links a site wants, besides the one to the primary.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Appetite {
+    /// It has no hub. It wants one link at once, and the rest unless they soon turn out to be needless.
+    #[default]
+    Unhurried,
+    /// It has a hub, and tries one site after another until it has a standby too.
+    Standby,
+    /// It has both.
+    Sated,
+    /// It is looking for bytes that no linked site has.
+    All,
+}
 
 #[derive(Default)]
 pub(super) struct Thrift {
-    pub(super) is_busy: bool,
-    /// It is the primary, has few peers, or reaches other sites and not the primary.
+    pub(super) appetite: Appetite,
+    /// It is the primary, has few peers, or reaches other sites and neither the primary nor a hub.
     needs_all: bool,
     /// One link besides the primary's covers the seconds that others take to open, should that be lost.
     has_standby: bool,
@@ -48,11 +64,20 @@ impl Thrift {
             (self.has_standby || is_well(&primary)).then(|| self.in_touch_since.unwrap_or(now));
         self.standby_promised.take_if(|at| now >= *at + OPENING);
         let is_adrift = !is_well(&primary) && self.in_touch_since.is_some_and(|since| now >= since + OPENING);
-        self.needs_all = primary.is_empty() || others.len() < FEW_PEERS || is_adrift;
+        self.needs_all = primary.is_empty()
+            || others.len() < FEW_PEERS
+            || is_adrift && self.appetite == Appetite::Unhurried;
     }
 
     pub(super) fn wants_more(&self) -> bool {
-        self.is_busy || self.needs_all || !self.has_standby && self.standby_promised.is_none()
+        let lacks_standby = !self.has_standby || self.appetite == Appetite::Standby;
+        self.appetite == Appetite::All || self.needs_all || lacks_standby && self.standby_promised.is_none()
+    }
+
+    /// Whether to open a link after all, which was first put off `at` that time and has not become needless since.
+    /// A site that is looking for a standby does not know yet which are.
+    pub(super) fn is_overdue(&self, at: Instant) -> bool {
+        self.appetite != Appetite::Standby && at.elapsed() >= 2 * OPENING
     }
 
     /// Whether to take a link that is on offer.
@@ -71,9 +96,13 @@ impl Keeper {
         connected: Connected,
     ) -> io::Result<Option<Connected>> {
         let can_wait = self.peers.lock().get(&site).is_some_and(|peer| {
-            let was_far = peer.pace.as_ref().is_some_and(|pace| pace.round_trip() >= FAR_AWAY.as_secs_f64());
-            !peer.vital && was_far && connected.round_trip >= FAR_AWAY
+            let was_far = peer.pace.as_ref().is_none_or(|pace| pace.round_trip() >= FAR_AWAY.as_secs_f64());
+            let is_overdue = peer.knocked_at.is_some_and(|at| self.thrift.lock().is_overdue(at));
+            !peer.vital && was_far && connected.round_trip >= FAR_AWAY && !is_overdue
         });
+        if can_wait && !self.thrift.lock().needs_all {
+            tokio::time::sleep(SHUFFLE.mul_f64(rand::random())).await;
+        }
         if !can_wait || self.thrift.lock().accepts(Instant::now()) {
             return Ok(Some(connected));
         }
@@ -81,7 +110,9 @@ impl Keeper {
         if knock(connected).await? {
             return self.prompt_dial(site).connect(at).await.map(Some);
         }
-        self.peers.lock().entry(site).and_modify(|peer| peer.spared = true);
+        self.peers.lock().entry(site).and_modify(|peer| {
+            (peer.spared, peer.knocked_at) = (true, peer.knocked_at.or(Some(Instant::now())))
+        });
         Ok(None)
     }
 }
@@ -131,7 +162,9 @@ mod tests {
         assert_eq!(taken(thrift, at(3), Well, Well), 0);
         assert_eq!(taken(thrift, at(60), Well, Dead), 1, "its standby is gone");
         assert_eq!(taken(thrift, at(70), Dead, Well), 18, "the primary is gone");
-        thrift.is_busy = true;
+        thrift.appetite = Appetite::Standby;
+        assert_eq!(taken(thrift, at(75), Dead, Well), 1, "its standby has become its hub");
+        thrift.appetite = Appetite::All;
         assert_eq!(taken(thrift, at(80), Well, Well), 18);
     }
 }

@@ -55,6 +55,9 @@ pub(super) async fn answer(
             }
             let node = serving()?;
             node.wait(caller, (&sites, goal), progress).await.map_err(text)?;
+            if let Some(alarm) = node.files_under_mount() {
+                return Err(alarm.message);
+            }
             Ok(node.remark_on_missing(caller).map_or(Response::Done, Response::Consequences))
         }
         Request::Fetch(path) => {
@@ -75,8 +78,24 @@ pub(super) async fn answer(
         Request::Restore(path, what) => {
             serving()?.restore(caller, &path, &what, progress).await.map(Response::Restored)
         }
+        Request::Log(query) => serving()?.changes(caller, &query).await.map(Response::Changes),
+        Request::GoBack(path, wish) => {
+            Ok(Response::GoneBack(serving()?.go_back(caller, &path, &wish, progress).await?.into()))
+        }
+        Request::Usage(path) => serving()?.usage(caller, &path).await.map(Response::Usage),
+        Request::Quotas => serving()?.quotas(caller).await.map(Response::Quotas),
+        Request::Notices(path) => serving()?.notices(caller, &path).await.map(Response::Notices),
         _ if !caller.is_administrator() => Err(ADMINISTRATORS_ONLY.to_owned()),
-        Request::Import { .. } | Request::Bundle(_) | Request::Verify { .. } | Request::Rescue => {
+        Request::EndNotices(path) => serving()?.end_notices(&path).await.map(Response::Notices),
+        Request::Guard(path, extensions) => {
+            serving()?.guard(caller, &path, &extensions).await.map(|()| Response::Done)
+        }
+        Request::Import { .. }
+        | Request::Mirror(_)
+        | Request::Bundle(_)
+        | Request::Verify { .. }
+        | Request::Rescue
+        | Request::Backup => {
             unreachable!("these have conversations of their own")
         }
         Request::Console => {
@@ -89,6 +108,8 @@ pub(super) async fn answer(
             Ok(Response::Token(opened()?.invite(site, lifetime).await?.to_string()))
         }
         Request::Retain(period) => serving()?.retain(period).await.map(|()| Response::Done),
+        Request::SetQuota(of, limit) => serving()?.set_quota(of, limit).await.map(|()| Response::Done),
+        Request::Link(site, changes) => serving()?.link(site, changes).await.map(Response::Link),
         Request::ReleaseHistory(user) => serving()?.release_history(user).await.map(|()| Response::Done),
         Request::RemoveNode { which, may_lose } => {
             opened()?.remove_node(&which, may_lose, progress).await.map(|()| Response::Done)

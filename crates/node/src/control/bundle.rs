@@ -62,7 +62,12 @@ pub(super) async fn work(
             progress.send_modify(|progress| progress.unlogged = unlogged);
             let key = node.identity.credentials.signing_key();
             let authority = node.credentials().commit_key(&node.identity.genesis.primary.name);
-            let keys = hawser_replica::Keys { site: &key, authority: authority.as_ref() };
+            let endorser = node.identity.credentials.endorsing_key();
+            let keys = hawser_replica::Keys {
+                site: &key,
+                endorser: endorser.as_ref(),
+                authority: authority.as_ref(),
+            };
             let signer = node.credentials().signer(node.identity.node);
             hawser_bundle::export(&node.site, (keys, &signer), &notes, &export, lacking, progress).await
         }

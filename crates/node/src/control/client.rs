@@ -6,8 +6,10 @@ use std::path::Path;
 use std::time::Duration;
 
 use hawser_model::codec;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-use super::{Request, Response, frame, with_short_path};
+use super::{ANOTHER_VERSION, Request, Response, frame, with_short_path};
 use crate::error::{Error, at};
 
 /// One request to a running node.
@@ -37,8 +39,22 @@ impl Client {
 
     /// The next response, or `None` if it has not come within `limit`.
     pub fn next(&mut self, limit: Option<Duration>) -> Result<Option<Response>, Error> {
-        match self.read(limit) {
-            Ok(response) => response.map(Some).map_err(Error::Refused),
+        self.receive(limit, codec::decode_for_display)
+    }
+
+    /// A further question, in a conversation that has several.
+    pub(super) fn go_on<T: DeserializeOwned>(&mut self, question: &impl Serialize) -> Result<T, Error> {
+        self.0.write_all(&frame(question)).map_err(Error::NoAnswer)?;
+        self.receive(None, codec::decode)?.ok_or_else(|| Error::NoAnswer(ErrorKind::TimedOut.into()))
+    }
+
+    fn receive<T>(
+        &mut self,
+        limit: Option<Duration>,
+        decode: impl Fn(&[u8]) -> Result<Result<T, String>, codec::DecodeError>,
+    ) -> Result<Option<T>, Error> {
+        match self.read(limit).and_then(|record| decode(&record).map_err(io::Error::other)) {
+            Ok(response) => response.map(Some).map_err(refused),
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
                 Err(Error::NoAnswer(io::Error::other("it has stopped")))
@@ -47,11 +63,15 @@ impl Client {
         }
     }
 
-    fn read(&mut self, limit: Option<Duration>) -> io::Result<Result<Response, String>> {
+    fn read(&mut self, limit: Option<Duration>) -> io::Result<Vec<u8>> {
         self.0.set_read_timeout(limit.map(|limit| limit.max(Duration::from_millis(1))))?;
         let (mut length, mut record) = ([0; 4], Vec::new());
         self.0.read_exact(&mut length)?;
         (&self.0).take(u32::from_be_bytes(length).into()).read_to_end(&mut record)?;
-        codec::decode(&record).map_err(io::Error::other)
+        Ok(record)
     }
+}
+
+fn refused(reason: String) -> Error {
+    if reason.starts_with(ANOTHER_VERSION) { Error::OlderNode } else { Error::Refused(reason) }
 }

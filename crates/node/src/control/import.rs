@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use hawser_import::{Progress, Source};
+use hawser_import::{Mirror, Progress, Source};
 use hawser_model::Name;
 use tokio::io::DuplexStream;
 use tokio::net::UnixStream;
@@ -14,7 +14,7 @@ use super::Response;
 use super::answer::{ADMINISTRATORS_ONLY, serving};
 use super::socket::report_on;
 use crate::access::Caller;
-use crate::serve::Starting;
+use crate::serve::{Node, Starting};
 
 const PIPE_BYTES: usize = 1 << 20;
 
@@ -49,17 +49,34 @@ async fn import(
     to: Vec<Name>,
     progress: &watch::Sender<Progress>,
 ) -> Result<Response, String> {
-    // An import sets owners, and reads with the node's own rights.
-    if !caller.is_administrator() {
-        return Err(ADMINISTRATORS_ONLY.to_owned());
-    }
-    let node = serving(node)?;
+    let (node, owner) = admit(node, caller)?;
     let source = match directory {
         Some(path) => Source::Directory { path, data: node.data.clone() },
         None => Source::Tar(Box::new(SyncIoBridge::new(tar))),
     };
-    let owner = (caller.uid, caller.groups.last().copied().unwrap_or_default());
-    let outcome = hawser_import::import(&node.site, source, to, owner, progress).await;
+    conclude(hawser_import::import(&node.site, source, to, owner, progress).await)
+}
+
+pub(super) async fn mirror(
+    node: &Starting,
+    caller: &Caller,
+    mirror: Mirror,
+    progress: &watch::Sender<Progress>,
+) -> Result<Response, String> {
+    let (node, owner) = admit(node, caller)?;
+    let (data, written) = (node.data.clone(), || node.being_written());
+    conclude(hawser_import::mirror(&node.site, mirror, data, owner, written, progress).await)
+}
+
+/// An import sets owners, and reads with the node's own rights.
+fn admit<'a>(node: &'a Starting, caller: &Caller) -> Result<(&'a Node, (u32, u32)), String> {
+    if !caller.is_administrator() {
+        return Err(ADMINISTRATORS_ONLY.to_owned());
+    }
+    Ok((serving(node)?, (caller.uid, caller.groups.last().copied().unwrap_or_default())))
+}
+
+fn conclude(outcome: Result<(), hawser_import::Error>) -> Result<Response, String> {
     outcome.map(|()| Response::Done).map_err(|error| {
         format!("{error}\nhint: once that is mended, run it again to carry on where it stopped")
     })

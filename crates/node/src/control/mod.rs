@@ -4,6 +4,7 @@
 //! connect; the kernel says who it is, and that decides what it is told.
 
 mod answer;
+mod backup;
 mod bundle;
 mod client;
 mod import;
@@ -24,6 +25,7 @@ use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use answer::serving;
+pub use backup::BackupSource;
 pub use bundle::BundleWork;
 pub use client::Client;
 pub(crate) use socket::Socket;
@@ -31,6 +33,9 @@ pub(crate) use socket::Socket;
 use crate::{ConflictReport, NodeReport, PathReport, Resolution, Restore, SiteReport, Which};
 
 const SOCKET: &str = "control.sock";
+
+/// How every release begins its answer to a request that it does not know.
+const ANOTHER_VERSION: &str = "the node is another version";
 
 /// What the command line asks of a running node. Paths are from the tree's root.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -138,6 +143,28 @@ pub enum Request {
     /// For administrators: promises that no disk of this site is put back unannounced, takes that back, or only asks.
     /// Answered with [`Response::TrustDisks`].
     TrustDisks(Option<bool>),
+    /// For administrators: begins the conversation of a [`BackupSource`].
+    Backup,
+    /// Answered with [`Response::Changes`].
+    Log(crate::LogQuery),
+    /// Answered with any number of [`Response::Waiting`], then [`Response::GoneBack`].
+    GoBack(Vec<Name>, crate::GoBack),
+    /// For administrators. Answered like [`Self::Import`].
+    Mirror(hawser_import::Mirror),
+    /// Answered with [`Response::Usage`].
+    Usage(Vec<Name>),
+    /// Answered with [`Response::Quotas`].
+    Quotas,
+    /// For administrators: sets a quota in bytes, or takes it away.
+    SetQuota(crate::QuotaFor, Option<u64>),
+    /// For administrators: makes these changes to a site's link, if any. Answered with [`Response::Link`].
+    Link(SiteName, Vec<hawser_model::LinkRule>),
+    /// What is open for editing at or under a path. Answered with [`Response::Notices`].
+    Notices(Vec<Name>),
+    /// For administrators: ends a file's notices. Answered likewise.
+    EndNotices(Vec<Name>),
+    /// For administrators: sets which extensions are guarded beneath a directory. `*` stands for all.
+    Guard(Vec<Name>, Vec<String>),
 }
 
 /// What a node answers.
@@ -192,6 +219,18 @@ pub enum Response {
         /// The addresses of the nodes that are not known to have recorded that.
         unconfirmed: Vec<String>,
     },
+    /// Who did what, newest first.
+    Changes(Vec<crate::ChangeReport>),
+    /// What going back to a time does.
+    GoneBack(Box<crate::GoBackReport>),
+    /// Who and what takes the room.
+    Usage(crate::UsageReport),
+    /// The quotas, fullest first.
+    Quotas(Vec<crate::QuotaReport>),
+    /// A site's link.
+    Link(crate::LinkReport),
+    /// Who has what open for editing.
+    Notices(Vec<crate::NoticeReport>),
 }
 
 fn frame(message: &impl Serialize) -> Vec<u8> {

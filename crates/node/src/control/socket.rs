@@ -102,12 +102,20 @@ async fn in_turns<T>(threads: &Semaphore, work: impl Future<Output = T>) -> T {
     }
 }
 
-async fn converse(mut stream: UnixStream, caller: Caller, node: Starting) -> io::Result<()> {
+pub(super) async fn read_request(stream: &mut UnixStream) -> io::Result<Vec<u8>> {
     let mut request = vec![0; stream.read_u32().await?.min(MAX_REQUEST_BYTES) as usize];
-    stream.read_exact(&mut request).await?;
-    let request = match codec::decode(&request) {
+    stream.read_exact(&mut request).await.map(|_| request)
+}
+
+async fn converse(mut stream: UnixStream, caller: Caller, node: Starting) -> io::Result<()> {
+    let request = match codec::decode(&read_request(&mut stream).await?) {
         Ok(Request::Import { directory, to }) => {
             return import::converse(stream, &caller, &node, directory, to).await;
+        }
+        Ok(Request::Mirror(mirror)) => {
+            let progress = watch::Sender::default();
+            let pass = import::mirror(&node, &caller, mirror, &progress);
+            return report_on(pass, || Response::Importing(progress.borrow().clone()), &mut stream).await;
         }
         Ok(Request::Bundle(work)) => {
             let progress = watch::Sender::default();
@@ -118,12 +126,13 @@ async fn converse(mut stream: UnixStream, caller: Caller, node: Starting) -> io:
             return super::verify::converse(stream, &caller, &node, patience).await;
         }
         Ok(Request::Rescue) => return super::rescue::converse(stream, &caller, &node).await,
+        Ok(Request::Backup) => return super::backup::converse(stream, &caller, &node).await,
         other => other,
     };
     let (mut reader, mut writer) = stream.split();
     let (progress, mut waiting) = watch::channel(Default::default());
     let mut answer = std::pin::pin!(async {
-        let request = request.map_err(|error| format!("the node is another version: {error}"))?;
+        let request = request.map_err(|error| format!("{}: {error}", super::ANOTHER_VERSION))?;
         answer::answer(&node, &caller, request, &progress).await
     });
     waiting.mark_changed();

@@ -5,27 +5,34 @@
 
 use std::sync::Arc;
 
-use axum::extract::{Request, State};
+use axum::body::Body;
+use axum::extract::{Path, Query, Request, State};
 use axum::http::{StatusCode, Uri, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use hawser_model::Name;
+use futures_util::{StreamExt, stream};
+use hawser_model::{Name, Time, codec};
 use hawser_tree::Resolution;
 use percent_encoding::percent_decode_str;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::sync::watch;
+use tokio::task::block_in_place;
 
+use super::conflicts::{Page, Search, Side};
+use super::jobs::{Jobs, Order};
 use super::listing::Listing;
-use super::restores::Restores;
 use super::{Credential, Samples};
 use crate::access::Caller;
 use crate::control::serving;
 use crate::serve::{Node, Starting};
-use crate::{ConflictReport, HistoryReport, ResolveReport, RestoreReport, SiteReport, Which};
+use crate::status::spell;
+use crate::{GoBack, HistoryReport, Restore, SiteReport, Which};
 
-/// As many as a page can usefully show.
-const MAX_CONFLICTS: usize = 100;
+/// How much of a download is read at a time.
+const PIECE_BYTES: usize = 1 << 20;
 
 type Failure = (StatusCode, String);
 type Answer<T> = Result<Json<T>, Failure>;
@@ -34,16 +41,23 @@ pub(super) fn routes(credential: Credential, node: Starting, samples: Arc<Sample
     let mut routes = Router::new()
         .route("/api/status", get(status))
         .route("/api/samples", get(async move || Json(samples.recent())))
-        .route("/api/restores", get(async |restores: Extension<Arc<Restores>>| Json(restores.recent())))
+        .route("/api/sites", get(sites))
+        .route("/api/jobs", get(async |jobs: Extension<Arc<Jobs>>| Json(jobs.recent())))
+        .route("/api/conflicts/{id}/{side}", get(download))
         .route("/api/conflicts", get(conflicts))
         .route("/api/resolve", post(resolve));
-    for (name, handler) in [("files", get(files)), ("history", get(history)), ("restore", post(restore))] {
+    for (name, handler) in [
+        ("files", get(files)),
+        ("history", get(history)),
+        ("restore", post(restore)),
+        ("go-back", post(go_back)),
+    ] {
         routes = routes
             .route(&format!("/api/{name}/"), handler.clone())
             .route(&format!("/api/{name}/{{*path}}"), handler);
     }
     routes
-        .layer(Extension(Arc::new(Restores::default())))
+        .layer(Extension(Arc::new(Jobs::default())))
         .route_layer(from_fn_with_state(credential, require))
         .with_state(node)
 }
@@ -61,8 +75,13 @@ async fn require(State(credential): State<Credential>, request: Request, next: N
         .into_response()
 }
 
-fn ready(node: &Starting) -> Result<&Node, Failure> {
-    serving(node).map_err(|reason| (StatusCode::SERVICE_UNAVAILABLE, reason))
+fn ready(node: &Starting) -> Result<&Arc<Node>, Failure> {
+    serving(node).map_err(|reason| (StatusCode::SERVICE_UNAVAILABLE, reason))?;
+    Ok(node.get().expect("it is serving"))
+}
+
+fn bad_request(reason: impl ToString) -> Failure {
+    (StatusCode::BAD_REQUEST, reason.to_string())
 }
 
 fn answer<T>(outcome: Result<T, String>) -> Answer<T> {
@@ -70,8 +89,7 @@ fn answer<T>(outcome: Result<T, String>) -> Answer<T> {
 }
 
 fn name_of(key: &str) -> Result<Name, Failure> {
-    Name::new(Vec::from_iter(percent_decode_str(key)))
-        .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
+    Name::new(Vec::from_iter(percent_decode_str(key))).map_err(bad_request)
 }
 
 /// What follows `/api/VERB/`. It is read by hand, since a name need not be text.
@@ -84,8 +102,10 @@ async fn status(State(node): State<Starting>) -> Answer<SiteReport> {
 }
 
 async fn files(State(node): State<Starting>, uri: Uri) -> Answer<Listing> {
-    let from = Vec::from_iter(percent_decode_str(uri.query().unwrap_or_default()));
-    answer(ready(&node)?.listing(&path_of(&uri)?, &from).await)
+    let query = uri.query().unwrap_or_default();
+    let first = query.strip_prefix("from=");
+    let from = Vec::from_iter(percent_decode_str(first.unwrap_or(query)));
+    answer(ready(&node)?.listing(&path_of(&uri)?, &from, first.is_some()).await)
 }
 
 async fn history(State(node): State<Starting>, uri: Uri) -> Answer<HistoryReport> {
@@ -99,41 +119,96 @@ struct Wanted {
 
 async fn restore(
     State(node): State<Starting>,
-    restores: Extension<Arc<Restores>>,
+    jobs: Extension<Arc<Jobs>>,
     uri: Uri,
-    Json(wanted): Json<Wanted>,
-) -> Answer<RestoreReport> {
-    let node = ready(&node).map(|_| node.get().expect("it is serving").clone())?;
-    answer(restores.run(node, path_of(&uri)?, wanted.version).await)
-}
-
-#[derive(Serialize)]
-struct Conflicts {
-    total: usize,
-    first: Vec<ConflictReport>,
-}
-
-async fn conflicts(State(node): State<Starting>) -> Answer<Conflicts> {
-    let all = ready(&node)?.conflicts(&Caller::ROOT, &[]).await;
+    Json(Wanted { version }): Json<Wanted>,
+) -> Answer<Value> {
+    let (node, path) = (ready(&node)?.clone(), path_of(&uri)?);
+    let what = version.map_or(Restore::Deleted { since: None }, Restore::Version);
+    let order = Order { kind: "restore", subject: spell(&path), request: codec::encode(&(&path, &what)) };
     answer(
-        all.map(|all| Conflicts { total: all.len(), first: all.into_iter().take(MAX_CONFLICTS).collect() }),
+        jobs.run(order, async move |progress| node.restore(&Caller::ROOT, &path, &what, &progress).await)
+            .await,
     )
 }
 
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Moment {
+    /// Seconds since 1970.
+    at: i64,
+    /// A user's name or number.
+    by: Option<String>,
+    site: Option<String>,
+    #[serde(default)]
+    confirmed: bool,
+}
+
+async fn go_back(
+    State(node): State<Starting>,
+    jobs: Extension<Arc<Jobs>>,
+    uri: Uri,
+    Json(Moment { at, by, site, confirmed }): Json<Moment>,
+) -> Answer<Value> {
+    let (node, path) = (ready(&node)?.clone(), path_of(&uri)?);
+    let by = by.map(|user| block_in_place(|| crate::uid_of(user.trim()))).transpose().map_err(bad_request)?;
+    let site = site.map(|site| site.trim().parse()).transpose().map_err(bad_request)?;
+    let wish = GoBack { at: Time::from_parts(at, 0), by, site, to: None, confirmed };
+    let order = Order { kind: "restore", subject: spell(&path), request: codec::encode(&(&path, &wish)) };
+    let work = async move |progress| node.go_back(&Caller::ROOT, &path, &wish, &progress).await;
+    answer(match confirmed {
+        true => jobs.run(order, work).await,
+        false => work(watch::Sender::default()).await.map(|preview| json!(preview)),
+    })
+}
+
+async fn sites(State(node): State<Starting>) -> Answer<Value> {
+    Ok(Json(json!(ready(&node)?.fleet_summaries().await)))
+}
+
+async fn conflicts(State(node): State<Starting>, Query(search): Query<Search>) -> Answer<Page> {
+    answer(ready(&node)?.search_conflicts(search).await)
+}
+
+async fn download(
+    State(node): State<Starting>,
+    Path((id, side)): Path<(String, Side)>,
+) -> Result<Response, Failure> {
+    let node = ready(&node)?.clone();
+    let Json(content) = answer(node.conflicting_content(&id, side).await)?;
+    let pieces = stream::iter((0..content.size).step_by(PIECE_BYTES)).then(move |offset| {
+        let site = node.site.clone();
+        async move { site.read(content, offset, PIECE_BYTES).await }
+    });
+    let headers = [
+        (header::CONTENT_TYPE, "application/octet-stream".to_owned()),
+        (header::CONTENT_LENGTH, content.size.to_string()),
+    ];
+    Ok((headers, Body::from_stream(pieces)).into_response())
+}
+
+#[derive(Deserialize)]
 struct Decision {
-    id: String,
+    id: Option<String>,
+    ids: Option<Vec<String>>,
     choice: String,
 }
 
 async fn resolve(
     State(node): State<Starting>,
-    Json(Decision { id, choice }): Json<Decision>,
-) -> Answer<ResolveReport> {
-    use Resolution::*;
-    let how = [KeepOriginal, KeepCopy, KeepBoth(None), Redo, Dismiss]
-        .into_iter()
-        .find(|how| how.as_str() == choice);
-    let how = how.ok_or((StatusCode::BAD_REQUEST, "that is not a way to settle a conflict".to_owned()))?;
-    answer(ready(&node)?.resolve(&Caller::ROOT, &Which::Id(id), &how).await)
+    jobs: Extension<Arc<Jobs>>,
+    Json(Decision { id, ids, choice }): Json<Decision>,
+) -> Answer<Value> {
+    let how = Resolution::ALL.into_iter().find(|how| how.as_str() == choice);
+    let (node, how) =
+        (ready(&node)?.clone(), how.ok_or(bad_request("that is not a way to settle a conflict"))?);
+    answer(match (id, ids) {
+        (Some(id), None) => node.resolve(&Caller::ROOT, &Which::Id(id), &how).await.map(|it| json!(it)),
+        (None, Some(ids)) => {
+            let (subject, request) = (format!("{} conflicts", ids.len()), codec::encode(&(&ids, choice)));
+            let work = async move |progress| node.resolve_all(&ids, &how, &progress).await;
+            jobs.run(Order { kind: "resolve", subject, request }, work).await
+        }
+        _ => return Err(bad_request("give either `id` or `ids`")),
+    })
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use hawser_model::{Kind, Name};
+use hawser_model::{Kind, MAX_NAME_BYTES, Name};
 use hawser_tree::{Cursor, Listed};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use serde::Serialize;
@@ -47,14 +47,25 @@ fn encode(bytes: &[u8]) -> String {
     percent_encode(bytes, NON_ALPHANUMERIC).to_string()
 }
 
+fn just_before(Cursor(key): Cursor) -> Option<Cursor> {
+    let (last, start) = key.split_last()?;
+    Some(Cursor([start, &[last.checked_sub(1)?], &[u8::MAX; MAX_NAME_BYTES]].concat()))
+}
+
 impl Node {
-    /// The names that sort after `from`.
-    pub(super) async fn listing(&self, path: &[Name], from: &[u8]) -> Result<Listing, String> {
+    /// The names that sort after `from`, and that itself if it `is_included`.
+    pub(super) async fn listing(
+        &self,
+        path: &[Name],
+        from: &[u8],
+        is_included: bool,
+    ) -> Result<Listing, String> {
         let (unsaved, rows) = (self.unsaved().await, self.fresh().await?);
         let list = || {
             let view = rows.tree();
             let dir = Caller::ROOT.resolve(&view, path)?;
             let after = (!from.is_empty()).then(|| Cursor(view.genesis().names.key(from).into_owned()));
+            let after = if is_included { after.and_then(just_before) } else { after };
             let page = view.list(dir, after.as_ref(), NAMES_PER_PAGE)?;
             let beneath = self.beneath(&Caller::ROOT, &rows, &unsaved, dir);
             let names_all = beneath.as_ref().is_some_and(|it| {

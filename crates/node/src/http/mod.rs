@@ -1,12 +1,14 @@
 //! `--http`: the console and its API for administrators, and a health check and metrics for anybody.
 
 mod api;
+mod conflicts;
 mod console;
 mod credential;
+mod health;
+mod jobs;
 mod listing;
 mod metrics;
 mod port;
-mod restores;
 mod samples;
 
 use std::sync::Arc;
@@ -30,7 +32,7 @@ macro_rules! asset {
 }
 
 /// The console's own files. They say nothing of this fleet, so they need no credential.
-const ASSETS: [(&str, &str, &str); 9] = [
+const ASSETS: [(&str, &str, &str); 12] = [
     asset!("/", "index.html", "text/html"),
     asset!("/icon.svg", "icon.svg", "image/svg+xml"),
     asset!("/console.css", "console.css", "text/css"),
@@ -38,6 +40,9 @@ const ASSETS: [(&str, &str, &str); 9] = [
     asset!("/parts.js", "parts.js", "text/javascript"),
     asset!("/actions.js", "actions.js", "text/javascript"),
     asset!("/fleet.js", "fleet.js", "text/javascript"),
+    asset!("/sites.js", "sites.js", "text/javascript"),
+    asset!("/jobs.js", "jobs.js", "text/javascript"),
+    asset!("/history.js", "history.js", "text/javascript"),
     asset!("/files.js", "files.js", "text/javascript"),
     asset!("/conflicts.js", "conflicts.js", "text/javascript"),
 ];
@@ -52,7 +57,7 @@ async fn serve(listener: TcpListener, credential: Credential, node: Starting) {
         routes.route(path, get(([(header::CONTENT_TYPE, kind)], text)))
     });
     let routes = routes
-        .merge(metrics::routes(node.clone()))
+        .merge(health::routes(node.clone()))
         .merge(api::routes(credential, node.clone(), samples.clone()))
         .layer(map_response(harden));
     tokio::join!(port::accept_all(listener, credential, routes), samples.collect(&node));

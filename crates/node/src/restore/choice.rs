@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::iter::successors;
 
 use hawser_model::{Attrs, Body, Kind, Lamport, Name, ObjectId, SiteId, Time};
 use hawser_tree::{Branch, Companion, Imported, Item, Listed, Remains, View, attributed_name};
@@ -17,8 +16,6 @@ const PAUSE_SECONDS: i64 = 60;
 
 /// Deletes that are closer than this may be logged in either order.
 const TOGETHER_SECONDS: u64 = 2;
-
-const NAMES_AT_ONCE: usize = 4096;
 
 /// How many other names are tried for something whose own is taken.
 const NAMES_BESIDE: i64 = 100;
@@ -170,7 +167,7 @@ pub(super) fn contents(
     };
     contents.left_out.extend(contents.files.extract_if(.., is_stale).map(|(name, _)| (name, STALE_LOG)));
 
-    let dirs = list(view, dir).filter(|listed| listed.kind == Kind::Directory);
+    let dirs = view.list_all(dir.ino).filter(|listed| listed.kind == Kind::Directory);
     contents.shown_dirs.extend(dirs.filter_map(|listed| Some((listed.name, view.stat(listed.ino).ok()?))));
     contents
 }
@@ -184,7 +181,9 @@ fn is_log_of(log: &Remains, database: &Branch) -> bool {
     let went_together = database.removal().is_some_and(|gone| {
         let (stood, apart) =
             (log.by.seconds.abs_diff(saved.by.seconds), gone.by.seconds.abs_diff(log.by.seconds));
-        gone.lamport <= removed_at(log) || apart <= TOGETHER_SECONDS && apart < stood
+        // One site's clock is surer than the order of its log, in which a delete may come late.
+        let is_later = gone.by.site == log.by.site && gone.by.seconds > log.by.seconds;
+        gone.lamport <= removed_at(log) && !is_later || apart < TOGETHER_SECONDS && apart < stood
     });
     was_beside(log, database)
         && (saved.lamport <= logged || saved.claim <= logged && (saved.depth == 0 || went_together))
@@ -204,13 +203,7 @@ pub(super) fn is_remake(view: &View, dir: &Item, old: &Remains) -> bool {
         let mut gone = view.remains(old.seen.object, Some(&listed.name));
         view.stat(listed.ino).is_ok_and(|item| gone.any(|it| it.branch.head.body == item.body))
     };
-    dir.seen.object != old.seen.object && list(view, dir).all(was_in_old)
-}
-
-fn list(view: &View, dir: &Item) -> impl Iterator<Item = Listed> {
-    let first = view.list(dir.ino, None, NAMES_AT_ONCE).ok();
-    let pages = successors(first, |page| view.list(dir.ino, Some(page.next.as_ref()?), NAMES_AT_ONCE).ok());
-    pages.flat_map(|page| page.names)
+    dir.seen.object != old.seen.object && view.list_all(dir.ino).all(was_in_old)
 }
 
 /// The last of `deleted`, which has the latest first, to have been shown under the name itself and not as a copy.

@@ -7,6 +7,8 @@
 //! with the same access, and never into just any that has the name now.
 
 mod choice;
+mod steps;
+pub(crate) mod to_time;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
@@ -35,6 +37,8 @@ const FILES_AT_ONCE: usize = 64;
 const MAX_EXCUSES: usize = 10_000;
 
 const DENIED: &str = "permission denied";
+
+const WRITING: &str = "somebody at this site is writing to it";
 
 const LOCKED: &str = "a program at this site has it locked\nhint: close that program, and repeat the command";
 
@@ -196,17 +200,15 @@ impl Restorer<'_> {
     ) -> Result<(), String> {
         let (at, is_open) = self.read(|view| (view.locate(shown.ino), view.is_being_written(shown.ino)));
         let at = at.filter(|_| !shown.body.is_directory()).ok_or("a directory has its name")?;
-        if is_open || self.node.unsaved().await.contains(&shown.ino) {
-            return Err("somebody at this site is writing to it".into());
+        if is_open || self.node.being_written().await.contains(&shown.ino) {
+            return Err(WRITING.into());
         }
         let database = self.read(|view| view.database_of(&shown.place)).map(|(_, database)| database.ino);
         let unlocked = Vec::from_iter(database.into_iter().chain([shown.ino]));
         if self.read(|view| unlocked.iter().any(|file| view.is_locked(*file))) {
             return Err(LOCKED.into());
         }
-        let has_bytes = |it: Item| matches!(it.body, Body::File(content) if content.size > 0);
-        let has = |kind| self.read(|view| view.companion_of(&shown.place, kind)).is_some_and(has_bytes);
-        if has(Companion::Wal) || has(Companion::Journal) {
+        if self.read(|view| has_log(view, shown)) {
             return Err(HAS_LOG.into());
         }
         // Programs that go by modification times must notice.
@@ -309,6 +311,8 @@ impl Restorer<'_> {
                     (Imported { name: name.clone(), ..self.read(|view| goods(view, old)) }, &old.branch.attrs)
                 });
                 let excuses = self.make(&target, things.collect()).await?;
+                self.progress
+                    .send_replace(Waiting::Nodes(format!("the restore: {} done", self.report.restored)));
                 for (name, old) in files {
                     match excuses.iter().find(|(other, _)| other == name) {
                         Some((_, excuse)) => self.leave_out(&target.path_of(name), excuse),
@@ -411,7 +415,7 @@ impl Restorer<'_> {
     fn leave_out(&mut self, path: &[Name], excuse: &str) {
         self.report.left_out += 1;
         if self.report.excuses.len() < MAX_EXCUSES {
-            self.report.excuses.push(format!("{}: {excuse}", spell(path)));
+            self.report.excuses.push(format!("{}: {}", spell(path), excuse.replace("\nhint: ", "; ")));
         }
     }
 
@@ -434,4 +438,11 @@ fn admits_no_more(new: &Attrs, old: &Attrs) -> bool {
     let is_for_all = old.mode & 0o444 == 0o444 && old.acl().is_none();
     is_for_all
         || new.mode & 0o044 & !old.mode == 0 && Attrs { mode: old.mode, ..new.clone() }.same_access(old)
+}
+
+/// Whether a file has a write-ahead log or a journal with anything in it.
+fn has_log(view: &View, file: &Item) -> bool {
+    let mut logs =
+        [Companion::Wal, Companion::Journal].into_iter().flat_map(|it| view.companion_of(&file.place, it));
+    logs.any(|it| matches!(it.body, Body::File(content) if content.size > 0))
 }

@@ -4,7 +4,7 @@
 //! each entry after all that its author had seen, so a peer that stops anywhere has a sound log.
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{Csn, EntryId};
+use hawser_model::{Csn, EntryId, Level};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{Batch, CommitRun, Commits, Load, Run, Salvage, TARGET_ENTRIES};
@@ -20,6 +20,8 @@ pub struct Keys<'a> {
     pub site: &'a SigningKey,
     /// For commits, at a site that is or has been the primary.
     pub authority: Option<&'a SigningKey>,
+    /// For its own entries too, if it has been revoked.
+    pub endorser: Option<&'a SigningKey>,
 }
 
 impl Keys<'_> {
@@ -31,6 +33,15 @@ impl Keys<'_> {
         }
         let salvage = Salvage::default();
         Some((salvage.statement(last.chain).sign(fleet, self.authority?), Some(salvage)))
+    }
+
+    /// See [`Run::endorsement`].
+    pub(super) fn endorse(self, log: &Log, last: &Held) -> Option<Signature> {
+        let is_due = || last.id.origin.site == log.view.site() && log.view.level() >= Level::ENDORSEMENTS;
+        Some(
+            Statement::Entries(last.id, last.chain)
+                .sign(log.view.genesis().fleet, self.endorser.filter(|_| is_due())?),
+        )
     }
 }
 
@@ -91,7 +102,7 @@ impl Feed {
 
     pub fn tentative(&mut self, log: &Log, keys: Keys, load: &mut Load) -> Vec<Run> {
         let mut runs = Vec::new();
-        for (number, RunRow { last, signature, salvage }) in
+        for (number, RunRow { last, signature, salvage, endorsement }) in
             RunRow::scan(log.rows, self.next_run.max(log.head.first_run))
         {
             if load.is_full() {
@@ -110,11 +121,13 @@ impl Feed {
                 load.add(&held.encoded);
                 entries.push(held.entry());
                 if id == last || load.is_full() && signature.is_none() {
+                    let endorsement =
+                        if signature.is_some() { endorsement } else { keys.endorse(log, &held) };
                     let kept = signature.map(|signature| (signature, salvage));
                     let Some((signature, salvage)) = kept.or_else(|| keys.sign_entries(log, &held)) else {
                         return runs;
                     };
-                    runs.push(Run { entries, signature, salvage });
+                    runs.push(Run { entries, signature, salvage, endorsement });
                     self.held.insert(id);
                     break;
                 }

@@ -9,13 +9,16 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use hawser_model::{Lamport, Origin};
+use hawser_model::{Lamport, Origin, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Log, Vector};
 
 /// So few entries are no backlog. A link that opens while people work, or drops for a moment, finds as many.
 const FEW_ENTRIES: u64 = 64;
+
+/// Nor are so many, when a link reopens in the middle of a catch-up. They were saved after the link-up that counts.
+const FEW_ENTRIES_AFTER_A_BLIP: u64 = 512;
 
 /// A link opens some seconds after the network is back. What was saved in between is fresh, up to so many entries of each origin.
 const LEAD: Duration = Duration::from_secs(15);
@@ -35,6 +38,13 @@ impl Horizon {
     /// Whether the entry that `origin` made at `lamport` is not fresh.
     pub fn covers(&self, origin: Origin, lamport: Lamport) -> bool {
         self.0.get(&origin).is_some_and(|last| lamport <= *last)
+    }
+
+    /// The origins of which `log` lacks some of this, each with the timestamp of the last entry that it holds.
+    pub fn shortfall_of(&self, log: &Log) -> BTreeMap<Origin, Lamport> {
+        let held = Self::of(log);
+        let tip = |origin| (origin, held.0.get(&origin).copied().unwrap_or(Lamport(0)));
+        self.beyond(&held).0.into_keys().map(tip).collect()
     }
 
     /// Adds all of `other`.
@@ -97,7 +107,12 @@ impl Marks {
 pub(super) struct Notice {
     /// What this site held when the link came up, until the peer first pulls.
     at_link_up: Option<(Vector, Horizon)>,
+    /// That of a link which this one has replaced in mid-catch-up, likewise.
+    earlier: Option<Box<Notice>>,
+    /// What it held when the line was drawn.
+    behind_line: Vector,
     pub known: Horizon,
+    is_given: bool,
 }
 
 impl Notice {
@@ -105,22 +120,61 @@ impl Notice {
         self.at_link_up = Some((log.held(), marks.horizon(tips(log))));
     }
 
+    /// Whether the peer has pulled, and so has been told what is a backlog.
+    pub fn is_given(&self) -> bool {
+        self.is_given
+    }
+
     /// What to tell a peer that `has` those entries, before it is sent any more. `own` is this site's horizon.
     pub fn poll(&mut self, has: &Vector, own: &Horizon) -> Option<Horizon> {
         let mut news = own.beyond(&self.known);
-        if let Some((held, horizon)) = self.at_link_up.take()
-            && held.count_beyond(has) > FEW_ENTRIES
-        {
-            news.merge(&horizon);
+        if let Some(line) = self.draw_line(has) {
+            news.merge(&line);
         }
         self.known.merge(&news);
+        self.is_given = true;
         (news.origins() > 0).then_some(news)
+    }
+
+    fn draw_line(&mut self, has: &Vector) -> Option<Horizon> {
+        let (held, horizon) = self.at_link_up.take()?;
+        let still_stands = |earlier: &Notice| {
+            let mut accounted_for = earlier.behind_line.clone();
+            accounted_for.merge(has);
+            held.count_beyond(&accounted_for) <= FEW_ENTRIES_AFTER_A_BLIP
+        };
+        let (behind_line, line) = match self.earlier.take().filter(|it| still_stands(it)) {
+            Some(earlier) => (earlier.behind_line, earlier.known),
+            None if held.count_beyond(has) > FEW_ENTRIES => (held, horizon),
+            None => return None,
+        };
+        self.behind_line = behind_line;
+        Some(line)
+    }
+}
+
+/// The notices of links that had a backlog to tell of, and were lost within the last [`LEAD`].
+#[derive(Default)]
+pub(super) struct Interrupted(BTreeMap<SiteId, (Duration, Notice)>);
+
+impl Interrupted {
+    pub fn keep(&mut self, marks: &Marks, peer: SiteId, mut notice: Notice) {
+        let notice = notice.earlier.take().map_or(notice, |earlier| *earlier);
+        if let Some((now, _)) = marks.0.back().filter(|_| notice.known.origins() > 0) {
+            self.0.insert(peer, (*now, notice));
+        }
+    }
+
+    /// The notice for a new link.
+    pub fn resume(&mut self, now: Duration, peer: SiteId) -> Notice {
+        self.0.retain(|_, (lost_at, _)| now <= *lost_at + LEAD);
+        Notice { earlier: self.0.remove(&peer).map(|(_, notice)| notice.into()), ..Notice::default() }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use hawser_model::SiteId;
+    use hawser_model::EntryId;
 
     use super::*;
 
@@ -135,6 +189,28 @@ mod tests {
         }
         let horizon = marks.horizon(tips(held));
         (1..=held).filter(|last| !horizon.covers(origin, Lamport(*last))).count()
+    }
+
+    /// Where the line is on a second link, which opens so long after the first was lost, and so many entries later.
+    fn second_line(seconds: u64, made: u64) -> u64 {
+        let (origin, peer) = (Origin { site: SiteId(1), nonce: 0 }, SiteId(2));
+        let (mut marks, mut interrupted, mut line) = (Marks::default(), Interrupted::default(), None);
+        marks.mark(Duration::ZERO, Tips::new);
+        for (seconds, seq) in [(0, 10_000), (seconds, 10_000 + made)] {
+            let mut notice = interrupted.resume(Duration::from_secs(seconds), peer);
+            let held = Vector::from_iter([EntryId { origin, seq }]);
+            notice.at_link_up = Some((held, Horizon::from_iter([(origin, Lamport(seq))])));
+            line = notice.poll(&Vector::default(), &Horizon::default());
+            interrupted.keep(&marks, peer, notice);
+        }
+        line.unwrap().0[&origin].0
+    }
+
+    #[test]
+    fn a_link_that_reopens_in_mid_catch_up_leaves_the_line_where_it_was() {
+        assert_eq!(second_line(2, 300), 10_000);
+        assert_eq!(second_line(2, 900), 10_900, "but for a flood");
+        assert_eq!(second_line(600, 300), 10_300, "or a real absence");
     }
 
     #[test]

@@ -80,7 +80,12 @@ impl Leftovers {
             let last = entries.last().expect("a chunk is not empty");
             let (signature, salvage) = keys.sign_entries(log, last).ok_or(Undeliverable::Behind)?;
             held.insert(last.id);
-            Ok(Run { entries: entries.iter().map(Held::entry).collect(), signature, salvage })
+            Ok(Run {
+                entries: entries.iter().map(Held::entry).collect(),
+                signature,
+                salvage,
+                endorsement: keys.endorse(log, last),
+            })
         };
         entries.chunk_by(|a, b| a.id.origin == b.id.origin).map(run).collect()
     }

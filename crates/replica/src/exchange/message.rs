@@ -1,6 +1,6 @@
 //! What two sites say to each other about their logs.
 
-use hawser_model::{Csn, Tenure};
+use hawser_model::{Added, Csn, SiteId, Tenure};
 use hawser_tree::Digest;
 use serde::{Deserialize, Serialize};
 
@@ -70,4 +70,7 @@ pub struct Status {
     pub reaches_primary: bool,
     /// It is the primary site, and is committing.
     pub committing: bool,
+    /// The office that it follows instead of the primary: its feeder if it reaches that, and otherwise its hub.
+    #[serde(with = "Added::<5284>")]
+    pub hub: Option<SiteId>,
 }

@@ -5,16 +5,22 @@
 //!
 //! - A site and the primary *follow* each other: a pull that never ends.
 //! - Two sites that both reach the primary say nothing more after their first status.
+//! - But in a large fleet, most take the commits from a [feeder].
+//! - A slow site that does not reach it, and [its hub](bond), follow each other.
 //! - Otherwise they announce what they get, and pull once when the other has news.
 //! - No site has two pulls catching up on the same news: the commits, or one site's entries.
 
 mod audit;
+mod bond;
 mod feed;
+mod feeder;
+mod herald;
 mod horizon;
 mod impasse;
 mod lacking;
 mod leftovers;
 mod message;
+mod peer;
 mod rest;
 mod rift;
 
@@ -26,6 +32,7 @@ use hawser_model::{Csn, SiteId, Tenure};
 use hawser_tree::Regime;
 
 pub(crate) use feed::next_commits;
+pub use herald::{Audience, Herald};
 pub use horizon::Horizon;
 pub use impasse::Impasse;
 pub use lacking::Lacking;
@@ -33,10 +40,13 @@ pub use leftovers::{Leftovers, Undeliverable};
 pub use message::{MAX_MESSAGE_BYTES, Message, Status};
 pub use rift::Stance;
 
+use crate::log::Head;
 use crate::{Batch, Claim, Command, Log, Vector};
+use bond::Bond;
 use feed::Feed;
 pub use feed::Keys;
-use horizon::{Marks, Notice};
+use feeder::Feeder;
+use horizon::{Interrupted, Marks, Notice};
 use rest::{Heeds, Rest};
 use rift::Rift;
 
@@ -46,6 +56,9 @@ const PRIMARY_FIRST: Duration = Duration::from_secs(3);
 
 /// The least time between two announcements on one link.
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(100);
+/// A site that loses the primary is announced to by every peer, and a hundred would leave it no time for anything else.
+const MANY_PEERS: usize = 24;
+const ANNOUNCE_TO_MANY_EVERY: Duration = Duration::from_secs(1);
 
 /// How long a primary that has started cold waits for absent peers, which may have a longer commit log.
 const ADOPTION_WAIT: Duration = Duration::from_secs(6);
@@ -70,6 +83,7 @@ const MAX_ORIGINS: usize = 1 << 20;
 pub struct Exchange {
     key: SigningKey,
     authority: Option<SigningKey>,
+    endorser: Option<SigningKey>,
     /// As it was when this first spoke.
     footing: Option<Footing>,
     /// It has let a message pass while it was silent, so its links are of no use even if the cause of that goes.
@@ -87,6 +101,11 @@ pub struct Exchange {
     ahead: BTreeMap<SiteId, Duration>,
     horizon: Horizon,
     marks: Marks,
+    interrupted: Interrupted,
+    hub: Option<SiteId>,
+    feeder: Feeder,
+    /// What the log held when it had that head. Finding out reads a row for each origin.
+    held: (Option<Head>, Vector),
 }
 
 /// How a peer's log stands to this site's.
@@ -153,6 +172,10 @@ struct Peer {
     /// Since a poll found nothing for it.
     rest: Option<Rest>,
     heeds: Heeds,
+    bond: Bond,
+    is_one_of_many: bool,
+    /// The number of its latest status, and since when that has been so.
+    last_heard: (u64, Duration),
 }
 
 #[derive(Clone, Copy)]
@@ -175,6 +198,7 @@ impl Exchange {
         Self {
             key,
             authority: None,
+            endorser: None,
             footing: None,
             has_ignored: false,
             started: now,
@@ -187,12 +211,21 @@ impl Exchange {
             ahead: BTreeMap::new(),
             horizon: Horizon::default(),
             marks: Marks::default(),
+            interrupted: Interrupted::default(),
+            hub: None,
+            feeder: Feeder::default(),
+            held: Default::default(),
         }
     }
 
     /// Like [`Self::new`], for a site whose primary may change. It needs the key that signs commits, if it has that.
     pub fn for_log(log: &Log, key: SigningKey, authority: Option<SigningKey>, now: Duration) -> Self {
         Self { authority, footing: Some(Footing::of(log)), ..Self::new(key, now) }
+    }
+
+    /// See [`Keys::endorser`].
+    pub fn endorsing_with(self, endorser: Option<SigningKey>) -> Self {
+        Self { endorser, ..self }
     }
 
     /// Whether the primary or the members have changed, or this site has closed a rift.
@@ -238,7 +271,7 @@ impl Exchange {
 
     /// Whether this site has all of its own entries that its peers hold, and has waited long enough for the best of them.
     /// A primary that is committing needs no peer, since its users would wait for their commits.
-    fn has_heard_of_itself(&self, now: Duration, log: &Log) -> bool {
+    pub fn has_heard_of_itself(&self, now: Duration, log: &Log) -> bool {
         let (held, primary) = (log.held(), log.view.primary());
         let has_more = |peer: &Peer| match &peer.rift {
             Some(rift) => rift.theirs.is_none() || rift.is_lost(log),
@@ -259,12 +292,16 @@ impl Exchange {
 
     /// There is a new link to `peer`, in place of any other.
     pub fn handle_connected(&mut self, now: Duration, peer: SiteId) {
-        self.peers.insert(peer, Peer { connected: now, ..Peer::default() });
+        self.handle_disconnected(peer);
+        let notice = self.interrupted.resume(now, peer);
+        self.peers.insert(peer, Peer { connected: now, notice, ..Peer::default() });
     }
 
     /// The link to `peer` is lost.
     pub fn handle_disconnected(&mut self, peer: SiteId) {
-        self.peers.remove(&peer);
+        if let Some(lost) = self.peers.remove(&peer) {
+            self.interrupted.keep(&self.marks, peer, lost.notice);
+        }
     }
 
     /// Says whether the primary is late in answering. It takes seconds to give a link up, and other
@@ -368,10 +405,20 @@ impl Exchange {
             return Some(complaint);
         }
         let reaches_primary = self.reaches_primary(now, log);
+        let hub = self.hub_in_use(now, reaches_primary, log);
+        let hub = hub.filter(|hub| !reaches_primary || [*hub, log.view.primary()].contains(&site));
+        if self.held.0 != Some(log.head) {
+            self.held = (Some(log.head), log.held());
+        }
+        let (held, peers) = (&self.held.1, self.peers.len());
+        debug_assert_eq!(*held, log.held());
+        let is_feeder = reaches_primary && hub == Some(site);
         let is_founder = log.view.site() == log.view.genesis().primary.id;
-        let keys =
-            Keys { site: &self.key, authority: self.authority.as_ref().or(is_founder.then_some(&self.key)) };
-        let primary = log.view.primary();
+        let keys = Keys {
+            site: &self.key,
+            endorser: self.endorser.as_ref(),
+            authority: self.authority.as_ref().or(is_founder.then_some(&self.key)),
+        };
         let agrees = |heard: &&Status| heard.tenure == Some(log.view.regime().tenure);
         let peer = self.peers.get_mut(&site)?;
         if let Some(proof) = peer.proof_to_show(log, keys) {
@@ -382,26 +429,40 @@ impl Exchange {
         peer.audit(now, log, site, &mut self.diverged);
         let quiet =
             reaches_primary && peer.heard.as_ref().filter(agrees).is_some_and(|heard| heard.reaches_primary);
-        let follow = site == primary || log.is_primary();
-        let may_pull = peer.pulling.is_none()
-            && !quiet
-            && peer.rift.is_none()
-            && (follow || now >= peer.connected + PRIMARY_FIRST);
-        let news = if may_pull { peer.news(log) } else { None };
+        peer.update_bond(now, log, site, hub.filter(|_| !reaches_primary));
+        peer.is_one_of_many = peers > MANY_PEERS;
+        let is_fed_elsewhere = peer.feeder().map_or(quiet, |feeder| feeder != log.view.site());
+        let is_idle = quiet && is_fed_elsewhere;
+        let follow = peer.bond == Bond::Follow || is_feeder;
+        if let Some(pull) = peer.pulling.as_mut().filter(|pull| pull.follow && !follow) {
+            // Only another pull ends one that goes on.
+            peer.last_pulled += 1;
+            *pull = Pull { number: peer.last_pulled, follow, caught_up: false };
+            return Some(Message::Pull { number: peer.last_pulled, follow });
+        }
+        let may_pull =
+            peer.pulling.is_none() && peer.rift.is_none() && (is_feeder || !quiet && now >= peer.pull_at());
+        let news = if may_pull { peer.news(log, held) } else { None };
         let news = news.filter(|news| follow || !news.is_empty());
         let is_claimed =
             |news: &BTreeSet<News>| self.peers.values().any(|peer| !peer.claims.is_disjoint(news));
-        let must_wait = news.as_ref().is_some_and(is_claimed);
+        // Among many peers some pull is always under way, so one that is to go on must not wait for later ones.
+        let is_owed_a_pull = |peer: &Peer| {
+            peer.bond == Bond::Follow && peer.pulling.is_none() && peer.heard.is_some() && peer.rift.is_none()
+        };
+        let gives_way = || !follow && self.peers.values().any(is_owed_a_pull);
+        let must_wait = news.as_ref().is_some_and(|news| is_claimed(news) || gives_way());
         let (news, peer) = (news.filter(|_| !must_wait), self.peers.get_mut(&site)?);
         if !must_wait && peer.rift.is_none() {
-            peer.heeds = if quiet { Heeds::Nothing } else { Heeds::Log };
+            peer.heeds = if is_idle { Heeds::Nothing } else { Heeds::Log };
         }
 
         // A pull is answered by what its sender last said that it had, so that must be current.
-        let followed = peer.serving.is_some_and(|pull| pull.follow);
-        let announce_due = peer.told.as_ref().is_none_or(|(_, at)| now >= *at + ANNOUNCE_EVERY);
+        let followed = peer.serving.is_some_and(|pull| pull.follow) && !is_fed_elsewhere;
+        let announce_due = now >= peer.announce_at();
         let announces = announce_due && (std::mem::take(&mut peer.is_behind_on_us) || !quiet && !followed);
-        if let Some(status) = peer.tell(now, log, reaches_primary, news.is_some() || announces) {
+        if let Some(status) = peer.tell(now, (log, held), (reaches_primary, hub), news.is_some() || announces)
+        {
             if status.number == 1 {
                 peer.notice.handle_link_up(log, &self.marks);
             }
@@ -414,12 +475,12 @@ impl Exchange {
             return Some(Message::Pull { number: peer.last_pulled, follow });
         }
         if peer.serving.is_some()
-            && !quiet
+            && !is_idle
             && let Some(horizon) = peer.notice.poll(&peer.feed.held, &self.horizon)
         {
             return Some(Message::Backlog(horizon));
         }
-        peer.serve(log, keys, quiet)
+        peer.serve(log, keys, is_fed_elsewhere)
     }
 
     /// The entries that have come, or will, as a backlog. It has grown by the time that their batch is returned.
@@ -480,8 +541,10 @@ impl Exchange {
     }
 
     /// How many peers are sent each entry as it comes.
-    pub fn followers(&self) -> usize {
-        self.peers.values().filter(|peer| peer.serving.is_some_and(|pull| pull.follow)).count()
+    pub fn followers(&self, log: &Log) -> usize {
+        let fed_here =
+            self.peers.values().filter(|peer| peer.feeder().is_none_or(|it| it == log.view.site()));
+        fed_here.filter(|peer| peer.serving.is_some_and(|pull| pull.follow)).count()
     }
 
     /// Whether to begin a [`crate::transfer`] from `site`. Any peer that prevails will do, but the primary's
@@ -522,118 +585,5 @@ impl Exchange {
 impl Footing {
     fn of(log: &Log) -> Self {
         Self { regime: log.view.regime(), adoptions: log.head.adoptions }
-    }
-}
-
-impl Peer {
-    /// Compares its last status with the log, once that is long enough.
-    fn compare_last_status(&mut self, log: &Log) {
-        let Some(heard) = self.heard.as_ref().filter(|heard| self.was_ahead && heard.csn <= log.csn()) else {
-            return;
-        };
-        self.was_ahead = false;
-        if log.chain_at(heard.csn).is_some_and(|chain| chain != heard.chain) {
-            self.rift.get_or_insert_default().is_fork = true;
-            self.claims.clear();
-        }
-    }
-
-    fn prevails(&self, log: &Log) -> bool {
-        self.rift.as_ref().is_some_and(|rift| rift.is_lost(log))
-    }
-
-    /// Whether this site was older than the peer's log, and has since got that far from another's.
-    fn has_caught_up(&self, log: &Log) -> bool {
-        self.rift.as_ref().is_some_and(|rift| rift.is_behind)
-            && self.heard.as_ref().is_some_and(|heard| heard.floor <= log.csn())
-    }
-
-    /// The entry that began a tenure may be lost, or be beyond a rift. A signature in that tenure does as well.
-    fn proof_to_show(&mut self, log: &Log, keys: Keys) -> Option<Claim> {
-        let known = self.heard.as_ref()?.tenure.max(self.shown);
-        if known >= Some(log.head.fence.max(log.head.term).tenure) {
-            return None;
-        }
-        self.shown = Some(log.head.fence.max(log.head.term).tenure);
-        let proofs = log.proof_of_tenure().into_iter().chain(log.claim(keys.authority));
-        proofs.max_by_key(|proof| proof.term).filter(|proof| Some(proof.term.tenure) > known)
-    }
-
-    fn hear(&mut self, mut status: Status) -> Result<(), ExchangeError> {
-        if self.heard.as_ref().is_some_and(|heard| status.number <= heard.number) {
-            return Ok(());
-        }
-        self.feed.csn = self.feed.csn.max(status.csn);
-        self.feed.held.merge(&status.held);
-        if let Some(earlier) = &self.heard {
-            status.held.merge(&earlier.held);
-        }
-        let bounded = status.held.heads().count() <= MAX_ORIGINS;
-        self.heard = Some(status);
-        if bounded { Ok(()) } else { Err(ExchangeError::Protocol) }
-    }
-
-    /// What the peer has and this site lacks, once it has said.
-    fn news(&self, log: &Log) -> Option<BTreeSet<News>> {
-        let (heard, held) = (self.heard.as_ref()?, log.held());
-
-        let entries = heard.held.beyond(&held).map(|head| News::EntriesOf(head.origin.site));
-        Some(entries.chain((heard.csn > log.csn()).then_some(News::Commits)).collect())
-    }
-
-    /// Whether the peer would otherwise wait for commits that have left this log.
-    fn has_gap_to_tell(&self, log: &Log) -> bool {
-        let Some((told, _)) = self.told.as_ref().filter(|_| self.serving.is_some()) else { return false };
-        told.floor <= self.feed.csn && self.feed.csn < log.csn() && self.feed.csn < log.floor()
-    }
-
-    /// A status, if the site's role or term has changed, or if its log has and that is `wanted`.
-    fn tell(&mut self, now: Duration, log: &Log, reaches_primary: bool, wanted: bool) -> Option<Status> {
-        let (told, committing) = (self.told.as_ref().map(|(told, _)| told), log.is_committing());
-        let same_role = told.is_some_and(|told| {
-            (told.reaches_primary, told.committing, told.term, told.has_diverged)
-                == (reaches_primary, committing, log.head.term, log.head.has_diverged)
-        });
-        let same_role = same_role && !self.has_gap_to_tell(log) && !self.has_digest_to_tell(now, log);
-        if same_role && !wanted {
-            return None;
-        }
-        let (csn, held, none) = (log.csn(), log.held(), Vector::default());
-        let advanced: Vector = held.beyond(told.map_or(&none, |told| &told.held)).collect();
-        if same_role && advanced == none && told.is_some_and(|told| told.csn == csn) {
-            return None;
-        }
-        let number = told.map_or(0, |told| told.number) + 1;
-        let digest = log.settled_digest();
-        let status = Status {
-            number,
-            csn,
-            chain: log.head.chain,
-            term: log.head.term,
-            tenure: Some(log.view.regime().tenure),
-            held: advanced,
-            floor: log.floor(),
-            digest,
-            has_diverged: log.head.has_diverged,
-            reaches_primary,
-            committing,
-        };
-        self.audited = digest.map(|_| now).or(self.audited);
-        self.told = Some((Status { held, ..status.clone() }, now));
-        Some(status)
-    }
-
-    fn serve(&mut self, log: &Log, keys: Keys, quiet: bool) -> Option<Message> {
-        let pull = self.serving.as_mut()?;
-        // Every commit comes from the primary, so none is sent back to it.
-        if self.heard.as_ref().is_some_and(|heard| heard.committing) {
-            self.feed.csn = Csn::max(self.feed.csn, log.csn());
-        }
-        if let Some(batch) = (!quiet).then(|| self.feed.next(log, keys)).flatten() {
-            return Some(Message::Batch(batch));
-        }
-        let Pull { number, follow, caught_up } = std::mem::replace(pull, Pull { caught_up: true, ..*pull });
-        self.serving.take_if(|_| !follow);
-        (!caught_up).then_some(Message::CaughtUp(number))
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hawser_model::SiteId;
 
-use super::{ANNOUNCE_EVERY, Exchange, PRIMARY_FIRST, Peer};
+use super::{Exchange, Peer};
 use crate::log::Head;
 use crate::{Log, Term};
 
@@ -35,6 +35,7 @@ pub(super) struct Rest {
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Role {
     reaches_primary: bool,
+    hub: Option<SiteId>,
     committing: bool,
     term: Term,
     has_diverged: bool,
@@ -65,8 +66,7 @@ impl Exchange {
     pub(super) fn let_rest(&mut self, now: Duration, log: &Log, site: SiteId) {
         let role = self.role(now, log);
         let Some(peer) = self.peers.get_mut(&site) else { return };
-        let timers =
-            peer.told.iter().map(|(_, at)| *at + ANNOUNCE_EVERY).chain([peer.connected + PRIMARY_FIRST]);
+        let timers = [peer.announce_at(), peer.pull_at()].into_iter();
         let until = timers.filter(|at| *at > now).fold(now + LONGEST_REST, Duration::min);
         peer.rest = Some(Rest { until, role, head: log.head });
     }
@@ -74,6 +74,13 @@ impl Exchange {
     fn role(&mut self, now: Duration, log: &Log) -> Role {
         let Head { term, has_diverged, fence, .. } = log.head;
         let (reaches_primary, committing) = (self.reaches_primary(now, log), log.is_committing());
-        Role { reaches_primary, committing, term, has_diverged, fence }
+        Role {
+            reaches_primary,
+            hub: self.hub_in_use(now, reaches_primary, log),
+            committing,
+            term,
+            has_diverged,
+            fence,
+        }
     }
 }

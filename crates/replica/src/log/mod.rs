@@ -3,8 +3,10 @@
 //! An entry is stored once, in its origin's log. The commit log only names it. Tentative entries are
 //! also listed in the order in which they arrived, which is the order to pass them on in.
 
+pub(crate) mod former;
 pub(crate) mod segment;
 pub(crate) mod tail;
+mod times;
 
 use std::collections::BTreeSet;
 
@@ -93,6 +95,9 @@ pub(crate) struct RunRow {
     pub signature: Option<Signature>,
     /// See [`crate::Run::salvage`].
     pub salvage: Option<Salvage>,
+    /// See [`crate::Run::endorsement`].
+    #[serde(with = "hawser_model::Added::<4908>")]
+    pub endorsement: Option<Signature>,
 }
 
 /// A site's logs, in one consistent state.

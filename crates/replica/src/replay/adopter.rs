@@ -94,6 +94,6 @@ impl Adopter {
     pub fn show(mut self, tree: &mut Tree) {
         let folded = self.0.fold(tree, Effort { operations: u64::MAX, horizon: None });
         assert!(folded.is_ok(), "no queue is that long");
-        self.0.show(tree, Tree::replace);
+        self.0.show(tree);
     }
 }

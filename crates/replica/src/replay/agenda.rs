@@ -4,18 +4,15 @@
 //! and the files are then replayed in independent *parts*. Directories, whose moves read each other,
 //! come last and in log order. How the work is cut depends on the command alone, never on the machine.
 
-use std::sync::OnceLock;
-
 use hawser_model::{Action, Csn, Entry, EntryId, Lamport, ObjectId, Op, Seen};
 use hawser_rules::{Context, Inapplicable};
-use hawser_tree::storage::{Key, Remembered, Rows, Table};
-use hawser_tree::{Part, Tree, Version};
+use hawser_tree::{Tree, Version, part_size};
 
 use super::{Effort, Replay, Unfinished, Work};
 use crate::{BatchError, Sum};
 
-/// A part ends with the object that takes it past this many items. Fewer are not worth a thread.
-const PART_ITEMS: u64 = 256;
+/// About two to an operation.
+const LEAST_PART_ITEMS: usize = 32;
 
 /// In log order.
 #[derive(Default)]
@@ -49,7 +46,6 @@ pub(crate) enum Expect {
 
 /// What became of one part.
 struct Replayed {
-    part: Part,
     /// The items that it has left, by their places in the agenda.
     on_directories: Vec<usize>,
     folded: Result<Sum, Unfinished>,
@@ -101,68 +97,50 @@ impl Agenda {
         let mut replay = Replay::default();
         let applied = self.0.iter().try_for_each(|item| replay.take(tree, &item.task));
         applied.expect("an entry made from what is shown applies to it");
-        replay.show(tree, Tree::replace)
+        replay.show(tree)
     }
 
-    /// Shows other sites' entries. `tree` must not yet differ from `rows` in any object.
-    /// Returns the change in the committed state.
-    pub fn show(
-        self,
-        rows: &dyn Rows,
-        tree: &mut Tree,
-        effort: Effort,
-    ) -> Result<Result<Sum, Unfinished>, BatchError> {
+    /// Shows any entries. Returns the change in the committed state.
+    pub fn show(self, tree: &mut Tree, effort: Effort) -> Result<Result<Sum, Unfinished>, BatchError> {
         let refuse = |(place, error): Fault| BatchError::Inapplicable(self.0[place].entry, error);
         let mut order: Vec<(ObjectId, usize)> = self.0.iter().map(|item| item.object).zip(0..).collect();
         order.sort_unstable();
-        let parts = cut(&order, PART_ITEMS.min(effort.operations) as usize);
+        let parts = cut(&order, part_size(order.len()).max(LEAST_PART_ITEMS).min(effort.operations as usize));
 
-        let (now, alone) = (tree.now(), parts.len() == 1);
+        let alone = parts.len() == 1;
         // One long queue should not need a rehearsal, and many must not add up to a long step.
         let share = Effort { operations: effort.operations.div_ceil(if alone { 1 } else { 4 }), ..effort };
-        let outcomes = Vec::from_iter(parts.iter().map(|_| OnceLock::new()));
-        rows.share_out(parts.len(), &|index| {
-            let (rows, items) = (Remembered::new(rows), parts[index]);
-            if alone {
-                rows.expect(items.iter().map(|(object, _)| (Table::Objects, Key::of(*object))).collect());
-            }
-            outcomes[index].get_or_init(|| self.replay_files(Tree::open(&rows, now), items, share));
-        });
-
-        let (mut parts, mut on_directories, mut folded) = (Vec::new(), Vec::new(), Ok(Sum::default()));
-        for outcome in outcomes {
-            let replayed = outcome.into_inner().expect("every part has been run").map_err(refuse)?;
-            parts.push(replayed.part);
+        let (mut on_directories, mut folded) = (Vec::new(), Ok(Sum::default()));
+        for outcome in tree.in_parts(&parts, |tree, items| self.replay_files(tree, items, share)) {
+            let replayed = outcome.map_err(refuse)?;
             on_directories.extend(replayed.on_directories);
             folded = folded.and_then(|sum| Ok(sum.plus(replayed.folded?)));
         }
-        tree.absorb(parts);
 
         let mut replay = Replay::default();
         on_directories.sort_unstable();
         for place in on_directories {
             replay.take(tree, &self.0[place].task).map_err(|error| refuse((place, error)))?;
         }
-        Ok(folded
-            .and_then(|sum| replay.fold(tree, effort).map(|()| sum.plus(replay.show(tree, Tree::replace)))))
+        Ok(folded.and_then(|sum| replay.fold(tree, effort).map(|()| sum.plus(replay.show(tree)))))
     }
 
     fn replay_files(
         &self,
-        mut tree: Tree,
+        tree: &mut Tree,
         items: &[(ObjectId, usize)],
         effort: Effort,
     ) -> Result<Replayed, Fault> {
-        let (mut replay, mut on_directories, mut part) = (Replay::default(), Vec::new(), Part::of(&tree));
+        let (mut replay, mut on_directories) = (Replay::default(), Vec::new());
         for items in items.chunk_by(|a, b| a.0 == b.0) {
             let (id, tasks) = (items[0].0, items.iter().map(|&(_, place)| (place, &self.0[place].task)));
-            let work = Work::load(&tree, id);
+            let work = Work::load(tree, id);
             let mut is_directory = work.shown.as_ref().is_some_and(|object| object.is_directory());
             for (place, task) in tasks.clone() {
                 match task {
                     Task::Check(seen, expect, may_be_forgotten) => {
                         let forgotten = (*may_be_forgotten && !is_directory).then_some((false, Lamport(0)));
-                        expect.check(work.find(&tree, *seen).or(forgotten)).map_err(|error| (place, error))?
+                        expect.check(work.find(tree, *seen).or(forgotten)).map_err(|error| (place, error))?
                     }
                     Task::Add(op, _) | Task::Commit { op, .. } => {
                         is_directory |=
@@ -175,15 +153,12 @@ impl Agenda {
                 on_directories.extend(changes.map(|(place, _)| place));
             } else {
                 replay.work.insert(id, work);
-                changes.try_for_each(|(place, task)| {
-                    replay.take(&mut tree, task).map_err(|error| (place, error))
-                })?;
+                changes
+                    .try_for_each(|(place, task)| replay.take(tree, task).map_err(|error| (place, error)))?;
             }
         }
-        let folded = replay.fold_files(&mut tree, effort).map(|()| {
-            replay.show(&mut tree, |tree, id, object, tentative| part.replace(tree, id, object, tentative))
-        });
-        Ok(Replayed { part: part.end(tree), on_directories, folded })
+        let folded = replay.fold_files(tree, effort).map(|()| replay.show(tree));
+        Ok(Replayed { on_directories, folded })
     }
 }
 
@@ -206,7 +181,7 @@ impl Work {
             std::iter::once(self.shown.as_ref()?).chain(self.base.iter().flat_map(|base| &base.object));
         let mut heads = states.flat_map(|object| &object.branches).map(|branch| &branch.head);
         let head = heads.find(|head| head.id == seen.version).map(describe);
-        head.or_else(|| Some(describe(&tree.view().old_version(seen)?.version)))
+        head.or_else(|| Some(describe(&tree.view().logged().old_version(seen)?.version)))
     }
 }
 

@@ -35,6 +35,7 @@ pub(crate) use fold::{Effort, Unfinished};
 use moves::Moves;
 use queue::{Line, Rank};
 
+use crate::log::former::Former;
 use crate::sum::{Addend, Sum};
 
 /// The objects that a command has touched, until they are shown.
@@ -175,13 +176,9 @@ impl Replay {
         }
     }
 
-    /// Has the tree show the result, by means of `replace`. Stale objects must have been folded.
+    /// Has the tree show the result. Stale objects must have been folded.
     /// Returns the change in the committed state.
-    fn show<'t>(
-        self,
-        tree: &mut Tree<'t>,
-        mut replace: impl FnMut(&mut Tree<'t>, ObjectId, Option<Object>, bool),
-    ) -> Sum {
+    fn show(self, tree: &mut Tree) -> Sum {
         let Self { work, moves, mut sum } = self;
         moves.finish(tree);
         let mut work: Vec<_> = work.into_iter().filter(|(_, work)| work.changed).collect();
@@ -194,7 +191,7 @@ impl Replay {
                 tree.txn().set_object_row(Table::Bases, id, work.base.as_ref(), forked);
             }
             sum.add(Addend::object(id, work.committed().filter(|_| work.is_committed)));
-            replace(tree, id, work.shown, work.base.is_some());
+            tree.replace(id, work.shown, work.base.is_some());
         }
         sum
     }
@@ -215,12 +212,17 @@ impl Replay {
     ) -> Result<Step, Inapplicable> {
         let mut state = self.state(op.seen.object, layer).take();
         let forked = state.as_ref().filter(|object| object.branches.len() > 1);
-        let branch =
-            forked.and_then(|object| tree.view().find(object, op.seen)).map_or(0, |found| found.branch);
+        let branch = forked
+            .and_then(|object| tree.view().logged().find(object, op.seen))
+            .map_or(0, |found| found.branch);
         let is_repeat = layer == Layer::Shown && context.arrival.csn.is_some();
+        let former = Former::of(tree, state.as_ref().filter(|_| !is_repeat), op);
         let mut around = Around { tree, replay: self, layer, is_repeat, walked: Vec::new() };
         let outcome = rules::apply(&mut state, op, context, &mut around);
         let walked = around.walked;
+        if let Some(former) = former {
+            former.store(tree, state.as_ref(), op, &context.arrival);
+        }
         let branches = state.as_ref().map_or(0, |object| object.branches.len());
         *self.state(op.seen.object, layer) = state;
         Ok(Step { outcome: outcome?, branch, branches, walked })
@@ -246,7 +248,7 @@ impl Replay {
 
 /// The state of an object after the committed entries alone.
 pub(crate) fn committed_state(view: &View, rows: &dyn Rows, id: ObjectId) -> Option<Object> {
-    Base::load(rows, id).map_or_else(|| view.object(id), |base| base.object)
+    Base::load(rows, id).map_or_else(|| view.logged().object(id), |base| base.object)
 }
 
 impl Work {
@@ -293,7 +295,7 @@ struct Around<'t, 'a> {
 
 impl Surroundings for Around<'_, '_> {
     fn old_version(&self, seen: Seen) -> Option<OldVersion> {
-        self.tree.view().old_version(seen)
+        self.tree.view().logged().old_version(seen)
     }
 
     fn keep_old_version(&mut self, object: ObjectId, old: OldVersion) {

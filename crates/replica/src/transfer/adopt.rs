@@ -110,14 +110,12 @@ impl Adoption {
         if theirs.covers(&Log::new(tree.rows()).committed()) {
             self.switch(tree, writer, &summit);
         } else {
-            let (work, arrangement) = rescue::set_aside(tree, writer, &summit, self.id as u32);
+            let work = rescue::set_aside(tree, writer, &summit, self.id as u32);
             self.switch(tree, writer, &summit);
             for table in [Table::Staged, Table::Bases] {
                 adopt_some(tree, writer, (table, &[]), u64::MAX, Queued::Drop);
             }
-            let work = work.lacking_in(&tree.view(), |origin| summit.origin(origin).tip.lamport);
-            let remade = tree.save_again(work, writer);
-            arrangement.repeat(tree, &remade, writer);
+            work.repeat(tree, writer, &summit);
         }
         Phase::Appending(0)
     }
@@ -203,11 +201,16 @@ fn adopt_some(
 
     for id in adopted {
         tree.prune_unread(id);
-        let branches = tree.view().object(id).into_iter().flat_map(|object| object.branches);
+        tree.land_uncovered(id);
+        let branches = tree.view().logged().object(id).into_iter().flat_map(|object| object.branches);
         let heads: Vec<_> = branches.map(|branch| branch.head).collect();
         writer.perhaps_lost.extend(heads.iter().any(|head| head.dropped).then_some(id));
         let bytesless = heads.iter().filter(|head| head.body.bytes_apart().is_none());
         bytesless.for_each(|head| _ = tree.land(Seen { object: id, version: head.id }));
+        // A state does not say which entries had deletes.
+        for version in heads.iter().map(|head| head.id).chain([id.0]) {
+            tree.note_possible_backup(Seen { object: id, version });
+        }
     }
     next
 }

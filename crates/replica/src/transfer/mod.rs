@@ -118,6 +118,9 @@ pub enum TransferError {
     /// See the message.
     #[error("the state that results is not the one that a primary has signed")]
     Mismatch,
+    /// See the message.
+    #[error("the other site's state is of a level that not every node of this site knows")]
+    UnknownLevel,
 }
 
 /// Which transfer is under way.

@@ -33,7 +33,7 @@ pub struct Summit {
     last_change: Csn,
     /// As they would be without the tentative entries.
     origins: Vec<(Origin, OriginRow)>,
-    charter: Charter,
+    pub(super) charter: Charter,
     /// Only hints, since a link proves who is at its other end.
     addresses: Vec<(SiteId, Vec<String>)>,
     agreed: Agreed,
@@ -94,6 +94,8 @@ impl Summit {
             || !self.end.is_signed(log.view.genesis())
         {
             Err(TransferError::Unproven)
+        } else if self.charter.level() > Some(log.view.known_level()) {
+            Err(TransferError::UnknownLevel)
         } else if log.has(self.end.point)
             || self.csn() < log.floor() && stance.term <= log.head.term
             || self.end.state.is_none() && !log.is_primary() && stance.term >= log.head.term

@@ -53,8 +53,12 @@ pub(super) fn last_commits(tree: &mut Tree, writer: &mut Writer, keep: Csn, thei
                 term,
             });
             head.first_run -= 1;
-            let run =
-                RunRow { last: newest, signature: signed.map(|((signature, _), _)| signature), salvage };
+            let run = RunRow {
+                last: newest,
+                signature: signed.map(|((signature, _), _)| signature),
+                salvage,
+                endorsement: None,
+            };
             tree.txn().put(Table::Runs, Key::new().number(head.first_run), &run);
             Entries::move_to_run(tree.txn(), first, newest.seq, head.first_run);
             let row = OriginRow { committed: first.seq - 1, ..OriginRow::load(tree.rows(), first.origin) };

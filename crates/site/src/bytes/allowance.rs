@@ -40,10 +40,38 @@ const SMALL_ATTRS_BYTES: usize = 4096;
 /// By then a change's draft has been sealed, so all its copies are on the disk.
 const WRITTEN_AFTER: Duration = Duration::from_secs(5);
 
+/// What a change of large attributes takes, or what there is for such changes.
+#[derive(Clone, Copy)]
+struct Cost {
+    disk_bytes: u64,
+    /// If the disk has no room for its rows, they wait in memory, where they are not compressed.
+    memory_bytes: u64,
+}
+
+/// The changes of large attributes that have been admitted, and whose rows may be yet to come.
+#[derive(Default)]
+struct Rewrites(Vec<(Instant, Cost)>);
+
+impl Rewrites {
+    /// Whether it fits in `room` beside the others, or fails if waiting for those would not help. Root's needs no
+    /// room on the disk if it is alone.
+    fn admit(&mut self, uid: u32, cost: Cost, room: Cost) -> Result<bool, BytesError> {
+        if cost.memory_bytes > room.memory_bytes || uid != 0 && cost.disk_bytes > room.disk_bytes {
+            return Err(BytesError::Full);
+        }
+        self.0.retain(|(at, _)| at.elapsed() < WRITTEN_AFTER);
+        let admitted = |part: fn(&Cost) -> u64| self.0.iter().map(|(_, cost)| part(cost)).sum::<u64>();
+        let on_disk = admitted(|it| it.disk_bytes);
+        let fits = admitted(|it| it.memory_bytes) + cost.memory_bytes <= room.memory_bytes
+            && (on_disk + cost.disk_bytes <= room.disk_bytes || on_disk == 0 || cost.disk_bytes == 0);
+        self.0.extend(fits.then(|| (Instant::now(), cost)));
+        Ok(fits)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Allowances {
-    /// When each rewrite of large attributes was admitted that the disk may not show yet, and what it takes.
-    rewrites: Mutex<Vec<(Instant, u64)>>,
+    rewrites: Mutex<Rewrites>,
     /// What each user has spent since the reserve became low.
     spent_bytes: Mutex<HashMap<u32, u64>>,
     is_low_on_majority: AtomicBool,
@@ -71,38 +99,32 @@ impl Site {
 
     /// Waits until a file with `attrs_bytes` of extended attributes may be changed, saved or deleted. Large ones may use the
     /// first quarter of the reserve. After that it fails, except for root, who may go on with one file at a time
-    /// for as long as the rows can be written. On the disk they take `stored_bytes`, but in memory they are not compressed.
+    /// for as long as the rows can be written. On the disk they take `stored_bytes`.
+    ///
+    /// On a disk that is nearly full, no more are let through than could wait in memory, should the store fail just then.
     pub async fn admit_rewrite(
         &self,
         uid: u32,
         attrs_bytes: usize,
         stored_bytes: usize,
     ) -> Result<(), BytesError> {
-        let (allowances, bytes) = (&self.0.keeper.allowances, COPIES * stored_bytes as u64);
         if attrs_bytes <= SMALL_ATTRS_BYTES {
             return Ok(());
         }
+        let allowances = &self.0.keeper.allowances;
+        let disk_bytes = if stored_bytes <= SMALL_ATTRS_BYTES { 0 } else { COPIES * stored_bytes as u64 };
         loop {
             let space = self.content().space()?;
-            if space.free_bytes == 0 && self.view().rows.is_far_behind() {
-                return Err(BytesError::Full);
-            } else if stored_bytes <= SMALL_ATTRS_BYTES {
-                return Ok(());
-            }
-            let room_bytes = match allowances.is_low_on_majority.load(Relaxed) {
-                true => 0,
-                false => (space.free_bytes + space.reserve_bytes / 4).saturating_sub(space.deficit_bytes),
+            let spare_bytes =
+                (space.free_bytes + space.reserve_bytes / 4).saturating_sub(space.deficit_bytes);
+            let memory = self.view().rows.room_behind(space.available_bytes);
+            let room = Cost {
+                disk_bytes: if allowances.is_low_on_majority.load(Relaxed) { 0 } else { spare_bytes },
+                memory_bytes: memory.unwrap_or(u64::MAX),
             };
-            {
-                let mut rewrites = allowances.rewrites.lock();
-                rewrites.retain(|(at, _)| at.elapsed() < WRITTEN_AFTER);
-                let unwritten_bytes: u64 = rewrites.iter().map(|(_, bytes)| bytes).sum();
-                if unwritten_bytes + bytes <= room_bytes || uid == 0 && rewrites.is_empty() {
-                    rewrites.push((Instant::now(), bytes));
-                    return Ok(());
-                } else if uid != 0 && bytes > room_bytes {
-                    return Err(BytesError::Full);
-                }
+            let cost = Cost { disk_bytes, memory_bytes: COPIES * attrs_bytes as u64 };
+            if allowances.rewrites.lock().admit(uid, cost, room)? {
+                return Ok(());
             }
             sleep(ROLL_CALL).await;
         }
@@ -128,5 +150,21 @@ impl Site {
             }
             sleep(ROLL_CALL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn however_large_the_reserve_no_more_is_admitted_than_fits_in_memory() {
+        let (mut rewrites, cost) = (Rewrites::default(), Cost { disk_bytes: 100, memory_bytes: 400 });
+        let room = |memory_bytes| Cost { disk_bytes: 1 << 30, memory_bytes };
+        for _ in 0..2 {
+            assert_eq!((0..50).filter(|_| rewrites.admit(0, cost, room(4000)) == Ok(true)).count(), 10);
+            tokio::time::advance(WRITTEN_AFTER).await;
+        }
+        assert_eq!(rewrites.admit(0, cost, room(0)), Err(BytesError::Full));
     }
 }

@@ -9,22 +9,19 @@ use std::fmt;
 use std::mem::take;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures_util::future::join_all;
 use hawser_content::{BlobId, Purpose, Space, Store};
 use hawser_model::{Content, ObjectId, codec};
 use hawser_net::Service;
 use hawser_tree::{Event, Need, Past};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::sync::broadcast::error::RecvError;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::guarantee::Protection;
 use super::history::{room_for_history, room_for_protected_history};
 use super::pull::{Goal, Trouble};
-use super::serve::{self, Give, Keep};
-use super::{BytesError, MESSAGE_BYTES, RETRY};
+use super::serve::Give;
+use super::{BytesError, RETRY};
 use crate::voters::Proposal;
 use crate::{Change, Changes, NodeStatus, Role, Site, View, address_of, or_wait};
 
@@ -38,8 +35,6 @@ pub(super) const OBJECTS_PER_PAGE: usize = 512;
 
 /// The wait before another sweep, which doubles while a voter's sweeps leave something lacking.
 const SWEEP_PAUSE: std::ops::Range<Duration> = Duration::from_secs(1)..Duration::from_secs(60);
-
-const SHARE_DEADLINE: Duration = Duration::from_secs(2);
 
 /// How long a node has to say how far it has filled.
 const ANSWER_DEADLINE: Duration = Duration::from_secs(1);
@@ -116,8 +111,7 @@ impl Site {
             self.scrub_now_and_then(),
             self.watch_damage(),
             self.watch_for_cargo(),
-            self.watch_reserves(),
-            self.forward_shares()
+            self.watch_reserves()
         );
     }
 
@@ -197,6 +191,7 @@ impl Site {
 
     async fn sweep_when_needed(&self, needed: &Notify) {
         let (mut pause, mut has_served, mut group) = (SWEEP_PAUSE.start, false, self.0.log.group());
+        self.copy_packs().await;
         loop {
             let filled = self.sweep(None).await;
             // A node that has restarted, perhaps from an old disk, is shown as catching up until it has
@@ -223,7 +218,7 @@ impl Site {
         }
     }
 
-    fn votes(&self) -> bool {
+    pub(super) fn votes(&self) -> bool {
         self.votes_among(&self.nodes())
     }
 
@@ -450,30 +445,6 @@ impl Site {
             }
             self.confirmed().await;
             self.0.keeper.awaiting_names.lock().age_one_second();
-        }
-    }
-
-    async fn forward_shares(&self) {
-        let mut shares = self.0.keeper.shares.subscribe();
-        loop {
-            let mut ids = match shares.recv().await {
-                Ok(ids) => ids,
-                Err(RecvError::Lagged(_)) => continue,
-                Err(RecvError::Closed) => return,
-            };
-            ids.extend(std::iter::from_fn(|| shares.try_recv().ok()).flatten());
-            let mut neighbours = self.nodes();
-            neighbours.retain(|node| node.member.id != self.node() && node.role != Role::Down);
-            let neighbours: Vec<_> = neighbours.iter().map(address_of).collect();
-            for ids in
-                ids.chunks(MESSAGE_BYTES / hawser_content::MAX_BLOB_BYTES).filter(|_| !neighbours.is_empty())
-            {
-                let ids = ids.to_vec();
-                let blobs = self.with_store(move |store| serve::load(store, &ids, usize::MAX)).await;
-                let request = Bytes::from(codec::encode(&Keep::Parts(blobs)));
-                let send = |node| self.ask::<Result<(), Trouble>>(node, Service::Site, request.clone());
-                let _ = timeout(SHARE_DEADLINE, join_all(neighbours.iter().map(send))).await;
-            }
         }
     }
 }

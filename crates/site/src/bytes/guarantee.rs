@@ -12,6 +12,7 @@ use hawser_model::Time;
 use hawser_replica::Frontier;
 use hawser_tree::Past;
 use hawser_tree::storage::{Rows, Table, Txn, load};
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::order::{Order, Row};
@@ -19,13 +20,13 @@ use crate::{Site, View, blocking};
 
 const DAY_SECONDS: u64 = 86_400;
 const WEEK: Duration = Duration::from_secs(7 * DAY_SECONDS);
-const ROOT: u32 = 0;
+pub(super) const ROOT: u32 = 0;
 
 /// How many frontiers a [`Diary`] notes in one period.
 const NOTES: u32 = 32;
 
 /// For whose sake a version may be given up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Protection {
     /// Anybody's.
     None,
@@ -39,7 +40,7 @@ pub(super) enum Protection {
 type Released = BTreeMap<Option<u32>, Frontier>;
 
 /// The rule, as of one moment.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Guarantee {
     now_seconds: i64,
     period: Duration,
@@ -70,11 +71,16 @@ impl Guarantee {
             Protection::None
         } else if !is_new || ended.uid != saved.uid {
             Protection::Full
-        } else if saved.uid == ROOT || is_deleted_by_root {
+        } else if is_deleted_by_root {
             Protection::None
         } else {
             Protection::Own(saved.uid)
         }
+    }
+
+    /// Whether nothing has expired or been released between the two.
+    pub fn is_like(&self, other: &Self) -> bool {
+        *self == Self { now_seconds: self.now_seconds, ..other.clone() }
     }
 
     fn is_recent(&self, seconds: i64) -> bool {
@@ -174,6 +180,7 @@ pub(super) mod tests {
         assert_eq!(protection((CAROL, 25), (CAROL, 2)), Protection::Full);
         assert_eq!(protection((ALICE, 2), (CAROL, 1)), Protection::Full);
         assert_eq!(protection((ALICE, 2), (ROOT, 1)), Protection::Full);
+        assert_eq!(protection((ROOT, 23), (ROOT, 1)), Protection::Own(ROOT));
         assert_eq!(protection((ROOT, 25), (ROOT, 1)), Protection::Full);
     }
 

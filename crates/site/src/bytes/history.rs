@@ -2,7 +2,8 @@
 //!
 //! Bytes are kept for as long as the tree remembers their versions, so the retention needs no clock here. What has no
 //! protection gives way on a tight disk, oldest first. A user's own new versions go only by that user's doing: when she
-//! replaces or deletes them while the disk is tight, or when a save of hers needs the room.
+//! replaces or deletes them while the disk is tight, or when a save of hers needs the room. Root's go likewise, but until the disk
+//! is pressed its oldest go in place of those that it has just replaced.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,9 +11,10 @@ use std::time::Duration;
 use hawser_content::{Space, Store};
 use hawser_replica::Frontier;
 use hawser_tree::Past;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::guarantee::{Guarantee, Protection};
+use super::guarantee::{Guarantee, Protection, ROOT};
 use super::usage::Usage;
 use crate::View;
 
@@ -23,27 +25,35 @@ const MAX_SAMPLES: usize = 1 << 16;
 pub(super) const CLEARING_UP_LASTS: Duration = Duration::from_secs(600);
 
 /// The line between the history that this node keeps and what it gives up. The default keeps all.
-#[derive(Clone, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Horizon {
     pub guarantee: Guarantee,
     /// For each protection but the full one, what ended in this second or before is given up.
     given_up: BTreeMap<Protection, i64>,
     shortage: Option<Shortage>,
+    /// The last look at which the disk was not tight, and how far from it it was.
+    #[serde(skip)]
+    last_ease: Option<(Frontier, u64)>,
 }
 
 /// The latest time for which the disk was tight.
-#[derive(Clone)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Shortage {
     began: Frontier,
+    is_over: bool,
+    #[serde(skip)]
     over_since: Option<Instant>,
     /// Who has ended new versions of their own during it. They are likely to go on for a while after it.
     clearing_up: BTreeSet<u32>,
+    /// How much of what root has replaced during it has been made up for with root's oldest versions.
+    settled_bytes: u64,
 }
 
 impl Horizon {
     pub fn keeps(&self, past: &Past) -> bool {
         let protection = self.guarantee.protection(past);
-        !self.is_cleared_up(past)
+        let is_oldest_first = protection == Protection::Own(ROOT) && self.keeps_unprotected();
+        (is_oldest_first || !self.is_cleared_up(past))
             && self.given_up.get(&protection).is_none_or(|last| past.ended.seconds > *last)
     }
 
@@ -56,16 +66,28 @@ impl Horizon {
         self.shortage.as_ref().is_some_and(|shortage| {
             matches!(self.guarantee.protection(past), Protection::Own(_))
                 && !shortage.began.covers(past.ended.site, past.ended_at)
-                && (shortage.over_since.is_none() || shortage.clearing_up.contains(&past.saved.uid))
+                && (!shortage.is_over || shortage.clearing_up.contains(&past.saved.uid))
         })
+    }
+
+    /// Whether root has replaced it, as its own, since the disk was last seen not to be tight.
+    pub fn is_roots_turnover(&self, past: &Past) -> bool {
+        self.last_ease.as_ref().is_some_and(|(then, _)| !then.covers(past.ended.site, past.ended_at))
+            && self.guarantee.protection(past) == Protection::Own(ROOT)
+    }
+
+    pub fn note_ease(&mut self, now: Frontier, space: &Space) {
+        self.last_ease = Some((now, space.incoming_bytes.saturating_sub(margin(space))));
     }
 
     /// Notes whether the disk is tight.
     pub fn follow(&mut self, is_tight: bool, now: impl FnOnce() -> Frontier) {
         match &mut self.shortage {
-            Some(Shortage { over_since: over @ None, .. }) => *over = (!is_tight).then(Instant::now),
+            Some(shortage) if !shortage.is_over => {
+                (shortage.is_over, shortage.over_since) = (!is_tight, (!is_tight).then(Instant::now));
+            }
             shortage if is_tight => {
-                *shortage = Some(Shortage { began: now(), over_since: None, clearing_up: BTreeSet::new() });
+                *shortage = Some(Shortage { began: now(), ..Shortage::default() });
             }
             shortage => {
                 shortage.take_if(|it| it.over_since.is_some_and(|at| at.elapsed() >= CLEARING_UP_LASTS));
@@ -87,6 +109,26 @@ impl Horizon {
                     .or_insert(last);
             }
         }
+    }
+
+    /// How many bytes of its own new versions root has replaced during this shortage, since the last call. The saves
+    /// just before it count if they were large enough to bring it about.
+    pub fn take_roots_turnover(&mut self, usage: &Usage) -> u64 {
+        let Some(shortage) = &mut self.shortage else { return 0 };
+        let bytes = match self.last_ease {
+            Some((_, slack_bytes)) if usage.roots_turnover_bytes >= slack_bytes / 2 => {
+                usage.roots_turnover_bytes
+            }
+            _ => usage.users.get(&ROOT).map_or(0, |root| root.cleared_bytes),
+        };
+        bytes.saturating_sub(std::mem::replace(&mut shortage.settled_bytes, bytes))
+    }
+
+    /// Whether this is `earlier`, moved on.
+    pub fn follows_from(&self, earlier: &Self) -> bool {
+        let began = |it: &Self| it.shortage.as_ref().map(|shortage| shortage.began.clone());
+        began(self) == began(earlier)
+            && earlier.given_up.iter().all(|(of, last)| self.given_up.get(of) >= Some(last))
     }
 
     pub fn keeps_unprotected(&self) -> bool {
@@ -193,13 +235,26 @@ mod tests {
     #[test]
     fn after_a_shortage_only_those_who_were_clearing_up_go_on_giving_up() {
         let keeps = |uid, began, is_over: bool| {
-            let over_since = is_over.then(Instant::now);
             let began = Frontier::from_iter([(SITE, Lamport(began))]);
-            let shortage = Some(Shortage { began, over_since, clearing_up: [7003].into() });
+            let shortage =
+                Some(Shortage { began, is_over, clearing_up: [7003].into(), ..Shortage::default() });
             Horizon { shortage, ..Horizon::default() }.keeps(&past((uid, 2), (uid, 1)))
         };
         assert!(keeps(7001, 5, false) && !keeps(7001, 4, false));
         assert!(keeps(7001, 4, true) && !keeps(7003, 4, true));
+    }
+
+    #[test]
+    fn roots_saves_just_before_a_shortage_count_only_if_they_can_have_caused_it() {
+        let turnover = |slack_bytes| {
+            let last_ease = Some((Frontier::default(), slack_bytes));
+            let (mut horizon, mut usage) = (Horizon { last_ease, ..Horizon::default() }, Usage::default());
+            horizon.follow(true, || Frontier::from_iter([(SITE, Lamport(5))]));
+            assert!(horizon.is_roots_turnover(&past((ROOT, 2), (ROOT, 1))));
+            usage.roots_turnover_bytes = 10;
+            [(); 2].map(|()| horizon.take_roots_turnover(&usage))
+        };
+        assert_eq!([turnover(8), turnover(1000)], [[10, 0], [0, 0]]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -9,14 +9,15 @@
 
 use std::time::Duration;
 
-use hawser_content::{Purpose, Store};
-use hawser_model::{Content, NodeId, ObjectId};
+use hawser_content::{Pin, Purpose, Store};
+use hawser_model::{Content, NodeId, ObjectId, Seen};
 use hawser_replica::Command;
 use hawser_tree::Need;
 use hawser_tree::storage::{Table, load};
 use tokio::time::sleep;
 
 use super::blocking;
+use super::pull::{Goal, Trouble};
 use super::serve::Give;
 use crate::order::{Order, Row};
 use crate::{Site, View};
@@ -112,17 +113,7 @@ impl Site {
                 Some((seen, rows.tree().earlier_versions(seen)))
             };
             let Some((seen, earlier)) = blocking(find).await else { continue };
-            let mut kept = None;
-            for (version, content) in earlier {
-                let pin = self.content().pin(content);
-                if self.hold(content).await.is_ok()
-                    && self.secure_all(&[content], Purpose::Save).await.is_ok()
-                {
-                    kept = Some((version, pin));
-                    break;
-                }
-            }
-            versions.push((seen, kept));
+            versions.push((seen, self.first_held(earlier).await));
         }
         if !versions.is_empty() {
             tracing::warn!(files = versions.len(), "no node that is left has some files; asking other sites");
@@ -131,6 +122,40 @@ impl Site {
             self.execute_remote(Command::Lose(lost.collect())).await.ok()?;
         }
         lost.is_empty().then_some(())
+    }
+
+    /// At the primary, takes back its word that it holds a damaged version, unless some node can mend that.
+    pub async fn disown(&self, seen: Seen, content: Content) {
+        if !self.is_beyond_repair(content).await {
+            return;
+        }
+        let rows = self.view();
+        let earlier = move || rows.tree().is_stored(seen).then(|| rows.tree().earlier_versions(seen));
+        let Some(earlier) = blocking(earlier).await else { return };
+        let kept = self.first_held(earlier).await;
+        let versions = vec![(seen, kept.as_ref().map(|(version, _)| *version))];
+        let _ = self.execute_remote(Command::Disown(versions)).await;
+    }
+
+    /// Whether every node has said that it cannot replace some damaged part of `content`.
+    async fn is_beyond_repair(&self, content: Content) -> bool {
+        let repairs = self.content().damaged().into_iter().map(Goal::Repair).collect();
+        matches!(self.pull(repairs, Vec::new(), None).await, Err(Trouble::Nowhere))
+            && self.with_store(move |store| store.has_damage_in(content).unwrap_or(false)).await
+    }
+
+    /// The first of `versions` whose bytes are sound and durable at this site.
+    async fn first_held(&self, versions: Vec<(Seen, Content)>) -> Option<(Seen, Pin)> {
+        for (version, content) in versions {
+            let pin = self.content().pin(content);
+            if self.hold(content).await.is_ok()
+                && self.secure_all(&[content], Purpose::Save).await.is_ok()
+                && self.try_hold(content).await
+            {
+                return Some((version, pin));
+            }
+        }
+        None
     }
 
     /// What is shown of `objects` and is on no node that is up, and whether those are all the nodes.

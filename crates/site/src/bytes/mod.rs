@@ -2,7 +2,8 @@
 //!
 //! There is one way for bytes to move: a node that should hold a file [pulls](pull) the blobs that it
 //! lacks from whichever neighbour has them. A save [asks](secure) its neighbours to do so, and a node
-//! that was not asked [finds out](fill) by itself. Only a small file's bytes may go with its name, as [cargo].
+//! that was not asked [finds out](fill) by itself. Only a small file's bytes may go with its name, as [cargo], and
+//! a new node of a large site begins by copying [whole packs](wholesale).
 
 mod ahead;
 mod allowance;
@@ -22,29 +23,31 @@ mod scrub;
 mod search;
 mod secure;
 mod serve;
+mod share;
 mod usage;
+mod wholesale;
 
 use std::collections::HashMap;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_content::{self as content, BlobId, Purpose, Store};
+use hawser_content::{self as content, Purpose, Store};
 use hawser_model::Content;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, broadcast};
+use tokio::sync::Semaphore;
 
 use crate::{NodeStatus, Role, Site};
 pub use cargo::Cargo;
 pub use damage::Damage;
 pub(crate) use fill::{Filled, Filling};
 pub(crate) use guarantee::release_history;
-pub(crate) use last_copies::note_thinned;
+pub(crate) use last_copies::{Thinning, note_thinning};
 use pull::{Goal, Trouble};
 pub use reach::SitePin;
 pub(crate) use retired::Retired;
-pub use scrub::Scrub;
+pub use scrub::{Scrub, Scrubbed};
 pub use search::RoomSearch;
 pub use usage::FullDisk;
 
@@ -56,9 +59,6 @@ const BUCKET_RETRY: Duration = Duration::from_millis(500);
 
 /// The most that one message carries, or one read asks of a neighbour.
 const MESSAGE_BYTES: usize = 4 << 20;
-
-/// Batches from [`Site::share`] that may wait. Older ones are dropped, and pulled when the file is whole.
-const QUEUED_SHARES: usize = 4096;
 
 /// A small file is read on the caller's thread, since going to another costs more than the read. But it
 /// may wait for the disk, so only this many threads do that at a time.
@@ -106,7 +106,7 @@ pub(crate) struct Keeper {
     pulling: Mutex<HashMap<Content, usize>>,
     /// Contents that a read found lacking. At most [`fill::MAX_SUSPECTS`].
     missed: Mutex<Vec<Content>>,
-    shares: broadcast::Sender<Vec<BlobId>>,
+    shares: share::Queues,
     findings: Mutex<damage::Findings>,
 }
 
@@ -129,7 +129,7 @@ impl Keeper {
             pulling: Mutex::default(),
             missed: Mutex::default(),
             findings: Mutex::default(),
-            shares: broadcast::Sender::new(QUEUED_SHARES),
+            shares: Default::default(),
         }
     }
 }
@@ -244,12 +244,6 @@ impl Site {
     pub async fn lacks(&self, content: Content) -> bool {
         let pulled = self.pull(vec![Goal::Hold(content, Purpose::Repair)], Vec::new(), None).await;
         matches!(pulled, Err(Trouble::Nowhere))
-    }
-
-    /// Copies blobs of unfinished files to the neighbours in the background, children before their
-    /// lists. Whichever node next talks to other sites then carries on from there.
-    pub fn share(&self, blobs: Vec<BlobId>) {
-        let _ = self.0.keeper.shares.send(blobs);
     }
 
     async fn with_store<T: Send + 'static>(&self, work: impl FnOnce(&Store) -> T + Send + 'static) -> T {

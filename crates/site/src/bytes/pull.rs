@@ -84,6 +84,8 @@ impl From<content::Error> for Trouble {
 struct Pull {
     assemblies: Vec<Assembly>,
     is_salvage: bool,
+    /// All of it is other sites' work.
+    is_incoming: bool,
     /// What is being asked for, and the assemblies that wait for each.
     asked: Vec<BlobId>,
     waiting: HashMap<BlobId, Vec<usize>>,
@@ -92,8 +94,14 @@ struct Pull {
 impl Pull {
     fn begin(store: &Store, goals: &[Goal], offered: &[Blob]) -> content::Result<Self> {
         let is_salvage = goals.iter().all(|goal| matches!(goal, Goal::Salvage(..)));
-        let mut pull =
-            Self { assemblies: Vec::new(), is_salvage, asked: Vec::new(), waiting: HashMap::new() };
+        let is_incoming = goals.iter().all(|goal| matches!(goal, Goal::Hold(_, Purpose::Incoming)));
+        let mut pull = Self {
+            assemblies: Vec::new(),
+            is_salvage,
+            is_incoming,
+            asked: Vec::new(),
+            waiting: HashMap::new(),
+        };
         for goal in goals {
             let mut assembly = match *goal {
                 Goal::Hold(content, purpose) | Goal::Salvage(content, purpose) => {
@@ -108,10 +116,17 @@ impl Pull {
         Ok(pull)
     }
 
-    fn accept(mut self, blobs: &[Blob]) -> content::Result<Self> {
+    fn accept(mut self, store: &Store, mut blobs: Vec<Blob>) -> content::Result<Self> {
+        blobs.retain(|blob| self.waiting.contains_key(&blob.id));
+        let mut blobs = Blob::check_all(blobs);
+        if self.is_incoming {
+            // If this fails, the assemblies try each, and meet the error.
+            let _ = store.put_chunks(blobs.iter_mut().flatten());
+        }
         for blob in blobs {
-            for waiting in self.waiting.remove(&blob.id).unwrap_or_default() {
-                self.assemblies[waiting].accept(blob)?;
+            let blob = blob?;
+            for waiting in self.waiting.remove(&blob.blob().id).unwrap_or_default() {
+                self.assemblies[waiting].accept_checked(&blob)?;
             }
         }
         self.asked.retain(|id| self.waiting.contains_key(id));
@@ -242,7 +257,7 @@ impl Site {
                 Some(blobs).filter(|blobs| blobs.iter().any(|blob| pull.waiting.contains_key(&blob.id)))
             };
             match self.ask_any(first, &Give::Blobs(pull.asked.clone()), useful).await {
-                Ok(blobs) => pull = blocking(move || pull.accept(&blobs)).await?,
+                Ok(blobs) => pull = self.with_store(|store| pull.accept(store, blobs)).await?,
                 Err(Trouble::Nowhere | Trouble::Unlikely) if pull.is_salvage => {
                     pull = blocking(move || pull.do_without()).await?;
                 }

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::blocking;
-use super::guarantee::{Diary, Protection};
+use super::guarantee::{Diary, Protection, ROOT};
 use super::history::{CLEARING_UP_LASTS, Horizon, margin, shortfall};
 use super::search::{Rounds, Savers};
 use super::serve::Give;
@@ -173,9 +173,17 @@ impl Site {
             if let Some(view) = Some(self.view()).filter(|view| is_started(view)) {
                 self.0.keeper.room.diary.lock().update(&view);
                 horizon.follow(is_tight, || view.log().frontier());
+                space
+                    .iter()
+                    .filter(|_| !is_tight)
+                    .for_each(|it| horizon.note_ease(view.log().frontier(), it));
             }
             // A delete, or an administrator, may have freed some of the history.
-            let has_news = activity() != last_activity && ended_at.elapsed() >= took * 50;
+            // A small store's round was slow only because the machine was busy, and earns no long rest.
+            let by_size = LEISURE_PER_ITEM.saturating_mul(items) * 10
+                + Duration::from_secs(self.content().rough_bytes() >> 30);
+            let has_news = activity() != last_activity
+                && ended_at.elapsed() >= (took * 50).min(IDLE_ROUND_EVERY + by_size);
 
             let (started, before) = (Instant::now(), activity());
             if pressed_at.is_some() {
@@ -225,7 +233,11 @@ impl Site {
         let bytes = self.content().space().ok().as_ref().and_then(shortfall);
         let Some(bytes) = bytes.filter(|_| !self.0.keeper.room.rounds.is_wanted()) else { return true };
         if !self.advance(horizon, Protection::None, bytes, 0).await {
-            return false;
+            let usage = self.0.keeper.room.usage.lock().clone().unwrap_or_default();
+            let bytes = bytes.min(horizon.take_roots_turnover(&usage));
+            if bytes == 0 || !self.advance(horizon, Protection::Own(ROOT), bytes, 0).await {
+                return false;
+            }
         }
         tracing::warn!("the disk is getting full; giving up the oldest versions and deleted files");
         self.reclaim(Effort::Thorough, horizon).await;
@@ -396,7 +408,7 @@ impl Site {
             usage.iter_mut().for_each(|usage| usage.count(&holding, horizon, store));
         }
         if gives_up {
-            self.report_thinning(&view);
+            self.report_thinning(&view, horizon);
         }
     }
 

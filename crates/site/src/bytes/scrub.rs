@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use hawser_content::{self as content, BlobId, BucketState, Purpose, Store};
+use hawser_content::{self as content, BlobId, BucketState, Purpose, ScrubPlace, Store};
 use hawser_model::{Content, Name, ObjectId, codec};
 use hawser_net::{NodeAddr, Service};
 use hawser_tree::Need;
@@ -21,11 +21,16 @@ use super::blocking;
 use super::pull::{Goal, Trouble};
 use crate::{Site, address_of};
 
-/// The pass in the background takes a step a second.
+/// The pass in the background takes a step a second, or more if the content would else take longer than it should.
 const BYTES_PER_STEP: u64 = 16 << 20;
 const OBJECTS_PER_STEP: usize = 4096;
 const STEP_EVERY: Duration = Duration::from_secs(1);
 const FIRST_AFTER: Duration = Duration::from_secs(3600);
+const RESUME_AFTER: Duration = Duration::from_secs(10);
+const SHOULD_TAKE: Duration = Duration::from_secs(4 * 86_400);
+const BOOKMARK_EVERY: Duration = Duration::from_secs(30);
+const BOOKMARK: &str = "scrub";
+const LAST: &str = "scrubbed";
 const REST: Duration = Duration::from_secs(7 * 86_400);
 
 /// A node that takes longer than this over one step is reported as silent.
@@ -54,15 +59,29 @@ pub struct Scrub {
     pub metadata: Option<String>,
     /// Why it could not go on.
     pub failure: Option<String>,
+    /// What the last step has cost the disk, if it read content.
+    #[serde(skip)]
+    step_bytes: Option<u64>,
+}
+
+/// The last scrub that read all that this node stores.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Scrubbed {
+    /// When it ended.
+    pub at: hawser_model::Time,
+    /// What it read.
+    pub bytes: u64,
+    /// The blobs that it found damaged or lost, mended since or not.
+    pub damaged: u64,
 }
 
 /// Each holds the last thing that it has done.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Stage {
     #[default]
     Log,
     Tables(Option<u64>),
-    Blobs(Option<BlobId>),
+    Blobs(Option<ScrubPlace>),
     /// Is every file's content here at all?
     Files(Option<ObjectId>),
     /// Repeats, while other sites may be sending good copies.
@@ -75,10 +94,10 @@ enum Stage {
 impl Scrub {
     /// What it is doing, in words.
     pub fn activity(&self) -> String {
-        match self.stage {
+        match &self.stage {
             Stage::Log | Stage::Tables(_) => "metadata".to_owned(),
             Stage::Blobs(after) => {
-                format!("content {}%", after.map_or(0, |id| u32::from(id.0[0]) * 100 / 256))
+                format!("content {}%", after.as_ref().map_or(0, |place| place.percent))
             }
             Stage::Files(_) | Stage::Blaming(_) => "files".to_owned(),
             Stage::Mending => format!("{} to repair", self.unmended),
@@ -95,6 +114,12 @@ impl Scrub {
     }
 }
 
+/// The rest after a step that `took` so long over `bytes`. It leaves at least half of the disk's time to people.
+fn pause_after(bytes: u64, took: Duration, stored_bytes: u64) -> Duration {
+    let bytes_per_second = BYTES_PER_STEP.max(stored_bytes / SHOULD_TAKE.as_secs());
+    Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64).saturating_sub(took).max(took)
+}
+
 impl Site {
     pub(super) fn serve_scrubs(&self) {
         let site = self.clone();
@@ -109,20 +134,24 @@ impl Site {
 
     /// What it leaves unmended is asked for again, like any other damage.
     pub(super) async fn scrub_now_and_then(&self) {
-        sleep(FIRST_AFTER).await;
-        // A node that begins its first pass at random covers everything, however often it is restarted.
-        let mut first = Some(BlobId(rand::random()));
+        let mut unfinished = self.with_store(|store| store.bookmark::<Scrub>(BOOKMARK)).await;
+        sleep(if unfinished.is_some() { RESUME_AFTER } else { FIRST_AFTER }).await;
+        let set_bookmark = |at: Option<Scrub>| self.with_store(move |store| store.set_bookmark(BOOKMARK, at));
         loop {
-            let mut scrub = Scrub::default();
+            let (mut scrub, mut marked_at) = (unfinished.take().unwrap_or_default(), Instant::now());
             while scrub.is_reading() {
-                if scrub.stage == Stage::Blobs(None) {
-                    scrub.stage = Stage::Blobs(first.take());
+                if marked_at.elapsed() >= BOOKMARK_EVERY {
+                    set_bookmark(Some(scrub.clone())).await;
+                    marked_at = Instant::now();
                 }
+                let began = Instant::now();
                 if !self.is_cut_off_from_bucket() {
                     scrub = self.scrub_step(scrub).await;
                 }
-                sleep(STEP_EVERY).await;
+                let pause = |bytes| pause_after(bytes, began.elapsed(), self.content().rough_bytes());
+                sleep(scrub.step_bytes.take().map_or(STEP_EVERY, pause)).await;
             }
+            set_bookmark(None).await;
             let Scrub { bytes, damaged, unmended, failure, .. } = scrub;
             tracing::info!(bytes, damaged, unmended, failure, "checked what this node stores");
             sleep(REST).await;
@@ -192,7 +221,7 @@ impl Site {
 
     async fn scrub_step(&self, mut scrub: Scrub) -> Scrub {
         self.ready().await;
-        let next = match scrub.stage {
+        let next = match scrub.stage.clone() {
             Stage::Done => return scrub,
             _ if self.is_cut_off_from_bucket() => Err(io::Error::other("its bucket does not answer").into()),
             Stage::Log => self.check_log(&mut scrub).await,
@@ -209,12 +238,26 @@ impl Site {
             }
             Stage::Blaming(after) => self.blame(&mut scrub, after).await,
         };
+        let was_checking_files = matches!(scrub.stage, Stage::Files(_));
         match next {
             Ok(next) => scrub.stage = next,
             Err(error) => scrub.fail(error),
         }
+        if was_checking_files && !matches!(scrub.stage, Stage::Files(_)) && scrub.failure.is_none() {
+            let last = Scrubbed {
+                at: std::time::SystemTime::now().into(),
+                bytes: scrub.bytes,
+                damaged: scrub.damaged,
+            };
+            self.with_store(move |store| store.set_bookmark(LAST, Some(last))).await;
+        }
         scrub.unmended = self.content().damaged().len() as u64;
         scrub
+    }
+
+    /// Whether in the background or by `hawser verify`. It reads a file.
+    pub fn last_scrub(&self) -> Option<Scrubbed> {
+        self.content().bookmark(LAST)
     }
 
     pub(super) fn is_cut_off_from_bucket(&self) -> bool {
@@ -256,8 +299,9 @@ impl Site {
         }
     }
 
-    async fn check_blobs(&self, scrub: &mut Scrub, after: Option<BlobId>) -> content::Result<Stage> {
+    async fn check_blobs(&self, scrub: &mut Scrub, after: Option<ScrubPlace>) -> content::Result<Stage> {
         let checked = self.with_store(move |store| store.scrub(after, BYTES_PER_STEP)).await?;
+        scrub.step_bytes = Some(checked.read_bytes);
         scrub.blobs += checked.blobs;
         scrub.bytes += checked.bytes;
         scrub.damaged += checked.damaged.len() as u64;
@@ -335,5 +379,17 @@ impl Site {
             Ok((last, found))
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forty_terabytes_take_four_days_or_half_of_a_slower_disks_time() {
+        let (step, stored) = (64_000_000, 40_000_000_000_000);
+        let days = |took: Duration| (took + pause_after(step, took, stored)).as_secs_f64() * 625e3 / 86_400.0;
+        assert_eq!([10, 640].map(|ms| days(Duration::from_millis(ms)).round()), [4.0, 9.0]);
     }
 }

@@ -4,8 +4,8 @@ use std::collections::{HashSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use hawser_content::{Blob, Purpose, Saved, Store};
 use hawser_model::{Content, NodeId, codec};
 use hawser_net::{NodeAddr, Service};
@@ -26,7 +26,9 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// How long a save that is on a majority waits for a majority of the [proposed voters](crate::voters) too.
 const PROPOSAL_PATIENCE: Duration = Duration::from_secs(30);
 
-const CONTENTS_PER_REQUEST: usize = 4096;
+/// A neighbour serves each request on one thread, at some 30,000 small files a second.
+const CONTENTS_PER_REQUEST: usize = 512;
+const REQUESTS_AT_ONCE: usize = 4;
 
 const CONVOY_FILE_BYTES: u64 = 128 << 10;
 const CONVOY_FILES: usize = 64;
@@ -60,7 +62,7 @@ impl Secured {
 
     fn tidy(&mut self, store: &Store) {
         self.contents.retain(|&content| store.is_pinned(content.into()));
-        self.tidy_at = 2 * self.contents.len() + CONTENTS_PER_REQUEST;
+        self.tidy_at = 2 * self.contents.len() + REQUESTS_AT_ONCE * CONTENTS_PER_REQUEST;
     }
 }
 
@@ -111,10 +113,9 @@ impl Site {
 
     /// Like [`Self::secure`] for many contents that this node holds and has pinned, in few rounds.
     pub async fn secure_all(&self, contents: &[Content], purpose: Purpose) -> Result<(), BytesError> {
-        for contents in contents.chunks(CONTENTS_PER_REQUEST) {
-            self.on_majority(contents, purpose, Vec::new()).await?;
-        }
-        Ok(())
+        let secure = |contents| self.on_majority(contents, purpose, Vec::new());
+        let requests = Vec::from_iter(contents.chunks(CONTENTS_PER_REQUEST).map(secure));
+        stream::iter(requests).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
     }
 
     /// Asks every node, and returns with the first majority. Those that have been asked carry on.

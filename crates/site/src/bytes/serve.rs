@@ -6,12 +6,13 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_content::{Blob, BlobId, Error, Purpose, Store};
+use hawser_content::{Blob, BlobId, Error, PackPiece, Purpose, Store};
 use hawser_model::{Content, NodeId, codec};
 use hawser_net::Service;
 use serde::{Deserialize, Serialize};
 
 use super::pull::{Goal, Trouble};
+use super::wholesale::PIECES_PER_BATCH;
 use super::{BytesError, MESSAGE_BYTES, room};
 use crate::Site;
 
@@ -57,6 +58,12 @@ pub(super) enum Give {
     Borrowed,
     /// The reply is `Option<u32>`: the user who is saving this there.
     Saver(Content),
+    /// The reply is `u64`: about what its packs take.
+    PackBytes,
+    /// The reply is `Vec<PackPiece>`: the next few of its packs, after this one.
+    Pieces(Option<PackPiece>),
+    /// The reply is `Vec<Blob>`.
+    Piece(PackPiece),
 }
 
 impl Site {
@@ -91,12 +98,7 @@ impl Site {
                 }
                 pulled
             }
-            Ok(Keep::Parts(blobs)) => {
-                let put = move |store: &Store| {
-                    blobs.iter().filter_map(|blob| store.put(blob, Purpose::Incoming).ok()).collect()
-                };
-                Ok(self.with_store(put).await)
-            }
+            Ok(Keep::Parts(blobs)) => Ok(self.with_store(|store| store.put_all(blobs)).await),
             // It may never be saved, so it leaves the last of the disk to what has been.
             Ok(Keep::Piece { content, offered }) => {
                 self.pull(vec![Goal::Hold(content, Purpose::Incoming)], offered, Some(from)).await
@@ -144,6 +146,13 @@ impl Site {
                 codec::encode(&())
             }
             Ok(Give::Saver(content)) => codec::encode(&site.0.keeper.room.savers.of(content)),
+            Ok(Give::PackBytes) => codec::encode(&store.rough_bytes()),
+            Ok(Give::Pieces(after)) => {
+                store.pieces(after, PIECES_PER_BATCH).map(|it| codec::encode(&it)).unwrap_or_default()
+            }
+            Ok(Give::Piece(piece)) => {
+                store.read_piece(piece).map(|it| codec::encode(&it)).unwrap_or_default()
+            }
             Ok(Give::Room) => codec::encode(&room::has_room(store)),
             Ok(Give::Reserve) => codec::encode(&super::allowance::is_low(store)),
             Ok(Give::Borrowed) => codec::encode(&site.0.keeper.reach.borrowed(store)),

@@ -16,6 +16,8 @@ use crate::Site;
 #[derive(Clone, Default)]
 pub(super) struct Usage {
     pub users: BTreeMap<u32, UserUsage>,
+    /// See [`Horizon::is_roots_turnover`].
+    pub roots_turnover_bytes: u64,
     protected_bytes: u64,
     /// History that can still give way to anybody.
     unprotected_bytes: u64,
@@ -52,6 +54,9 @@ impl Usage {
             add(&mut self.users.entry(by.uid).or_default().incoming_bytes, content);
         }
         for past in &holding.past {
+            if horizon.is_roots_turnover(past) {
+                add(&mut self.roots_turnover_bytes, past.content);
+            }
             if horizon.is_cleared_up(past) {
                 let user = self.users.entry(past.saved.uid).or_default();
                 add(&mut user.cleared_bytes, past.content);

@@ -21,16 +21,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::future::{join, join_all};
 use hawser_model::{NodeId, codec};
-use hawser_net::Service;
+use hawser_net::{Reply, Service};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::order::Order;
-use crate::{Position, Site, View, address_of, or_wait};
+use crate::{NodeStatus, Position, Site, View, address_of, or_wait};
 use table::{Standing, Tenancy};
 pub(crate) use table::{Step, apply, tenants};
 
@@ -74,6 +75,9 @@ enum Question {
     /// It is answered at once, unless the node's cache [outlasts leases](crate::Cache::outlasts_leases).
     Bystander(Position),
 }
+
+/// Those that were [asked ahead](Site::ask_tenants_ahead).
+type Questions = HashMap<Tenancy, (Position, Reply)>;
 
 /// Since when each tenant has been late for every call of this node, by [`now`].
 #[derive(Default)]
@@ -122,7 +126,7 @@ impl Site {
     pub async fn settle(&self) {
         let position = self.view().position();
         self.reach(position).await;
-        self.wait_for_tenants(Duration::ZERO).await;
+        self.wait_for_tenants(Duration::ZERO, Questions::new()).await;
     }
 
     /// Waits until this node's views and its cache have both come to `position`.
@@ -133,8 +137,22 @@ impl Site {
         }
     }
 
+    /// Asks the tenants to say when they show the next entry. At a quiet site that is the call which this node is
+    /// about to make, so their answers are on their way by the time that it has applied that itself.
+    pub(crate) fn ask_tenants_ahead(&self) -> Questions {
+        let view = self.view();
+        let (next, tenants) = (Position(view.position().0 + 1), tenants(&view));
+        let question = Bytes::from(codec::encode(&Question::Tenant(next)));
+        let ask = |node: &NodeStatus| {
+            let (tenancy, _) = tenants.get(&node.member.id).filter(|(it, _)| it.node != self.node())?;
+            let sent = self.0.net.send(&address_of(node), Service::Lease, question.clone()).now_or_never();
+            Some((*tenancy, (next, sent?.ok()?)))
+        };
+        self.nodes().iter().filter_map(ask).collect()
+    }
+
     /// Waits until every tenant shows what this node does, after a call that took `call_time` so far.
-    pub(crate) async fn wait_for_tenants(&self, call_time: Duration) {
+    pub(crate) async fn wait_for_tenants(&self, call_time: Duration, mut asked: Questions) {
         let (position, tenants) = {
             let view = self.view();
             (view.position(), tenants(&view))
@@ -143,9 +161,18 @@ impl Site {
         let bystanders = bystanders.filter(|node| *node != self.node() && !tenants.contains_key(node));
         let bystanders = join_all(bystanders.map(|node| self.wait_for_bystander(node, position)));
         let others = tenants.values().filter(|(tenancy, _)| tenancy.node != self.node());
-        let others =
-            others.map(|(tenancy, _)| self.wait_for(*tenancy, position, PATIENCE.max(call_time * 2)));
+        let others = others.map(|(tenancy, _)| {
+            let asked = asked.remove(tenancy).filter(|(about, _)| *about == position).map(|(_, reply)| reply);
+            self.wait_for(*tenancy, position, asked, PATIENCE.max(call_time * 2))
+        });
         let _ = timeout(LEASE, join(join_all(others), bystanders)).await;
+        self.wait_for_own_cache().await;
+    }
+
+    async fn wait_for_own_cache(&self) {
+        if let Some(recalled) = self.0.published.cache().map(|cache| cache.recalled()) {
+            recalled.await;
+        }
     }
 
     async fn wait_for_bystander(&self, node: NodeId, position: Position) {
@@ -176,10 +203,15 @@ impl Site {
         });
     }
 
-    async fn wait_for(&self, tenancy: Tenancy, position: Position, patience: Duration) {
+    async fn wait_for(&self, tenancy: Tenancy, position: Position, asked: Option<Reply>, patience: Duration) {
         let confirmed = async {
             let confirmed = self.0.leases.confirmed.lock().entry(tenancy.node).or_default().clone();
             let mut confirmed = confirmed.lock().await;
+            if let Some(reply) = asked.filter(|_| *confirmed < position)
+                && reply.await.is_ok_and(|reply| codec::decode(&reply) == Ok(()))
+            {
+                *confirmed = position;
+            }
             if *confirmed < position {
                 let node = self.nodes().iter().find(|node| node.member.id == tenancy.node).map(address_of)?;
                 let latest = self.view().position();
@@ -274,6 +306,7 @@ impl Site {
     /// Spares writers the wait for a lease that nothing uses. [`Self::keep_lease`] must not be running.
     pub(crate) async fn give_up_lease(&self) {
         *self.0.leases.expiry.lock() = Duration::ZERO;
+        self.wait_for_own_cache().await;
         self.submit(Order::Lease(Step::Leave)).await;
     }
 

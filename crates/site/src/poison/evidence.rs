@@ -1,51 +1,47 @@
-//! The files in which a node keeps the steps that it has skipped.
-//!
-//! They are for people to inspect, and also bind the node. If it executes its log again, after a crash and
-//! perhaps as a program without the bug, it must skip the same steps.
+//! The files in which every node keeps the steps that were skipped, for people to inspect.
 
-use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
+
+use bytes::Bytes;
+use hawser_contain::Fault;
+use serde::{Deserialize, Serialize};
 
 use super::StepId;
+use crate::order::Step;
 
 /// Where a data directory has them.
 pub const POISON_DIR: &str = "poison";
 
+/// One step that was skipped.
+#[derive(Serialize, Deserialize)]
 pub(crate) struct Evidence {
-    dir: PathBuf,
-    /// The names of the steps that have files.
-    kept: HashSet<String>,
+    id: StepId,
+    fault: String,
+    description: String,
+    /// As it was submitted, if it was.
+    command: Bytes,
 }
 
 impl Evidence {
-    pub fn open(data_dir: &Path) -> Self {
-        let dir = data_dir.join(POISON_DIR);
-        let paths = fs::read_dir(&dir).into_iter().flatten().flatten().map(|entry| entry.path());
-        Self { kept: paths.filter_map(|path| Some(path.file_stem()?.to_str()?.to_owned())).collect(), dir }
+    pub fn new(id: StepId, fault: &Fault, step: &Step, command: Bytes) -> Self {
+        Self { id, fault: fault.to_string(), description: step.describe(), command }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.kept.is_empty()
-    }
-
-    pub fn has(&self, id: StepId) -> bool {
-        !self.is_empty() && self.kept.contains(&id.to_string())
-    }
-
-    /// Keeps an account in words, and the command as the log has it.
-    pub fn keep(&mut self, id: StepId, account: &str, command: &[u8]) {
-        self.kept.insert(id.to_string());
+    pub fn keep(&self, data_dir: &Path) {
+        let (Self { id, fault, description, command }, dir) = (self, data_dir.join(POISON_DIR));
+        tracing::error!(%id, "ALARM: a command meets a bug in Hawser, and is skipped: {fault}");
+        let account = format!("Skipped, because {fault}\n\n{description}\n");
         let write = || -> io::Result<()> {
-            fs::create_dir_all(&self.dir)?;
+            fs::create_dir_all(&dir)?;
             for (extension, bytes) in [("txt", account.as_bytes()), ("bin", command)] {
-                let mut file = File::create(self.dir.join(format!("{id}.{extension}")))?;
+                let mut file = File::create(dir.join(format!("{id}.{extension}")))?;
                 file.write_all(bytes).and_then(|()| file.sync_all())?;
             }
-            self.dir.ancestors().take(2).try_for_each(|dir| File::open(dir)?.sync_all())
+            dir.ancestors().take(2).try_for_each(|dir| File::open(dir)?.sync_all())
         };
-        // A full disk must not stop the site as well. The rows are synced too, so the step is not met again.
+        // A full disk must not stop the site as well.
         if let Err(error) = write() {
             tracing::error!(%id, %error, "cannot keep a poison command");
         }

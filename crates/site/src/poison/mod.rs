@@ -1,17 +1,16 @@
 //! Commands that meet a bug: they panic, overflow the stack or never end.
 //!
-//! Every node executes the same commands, so such a *poison* command would stop them all, and again at each
-//! restart. Instead each step is executed [under watch](watched). A node on which one fails [asks the
-//! others](verdict). If it fails on a majority it is skipped everywhere, and [kept](evidence). If it does not,
-//! the fault is this node's own, and it takes a new copy of the rows.
+//! Such a *poison* command would stop one leader after another. Instead each step is executed [under watch](watched). One that
+//! fails is skipped, and [kept](evidence), unless it [passes on another node](neighbours). Then the fault is the leader's own, and
+//! it takes a new copy of the rows.
 //!
-//! From then on, commands of the same sort get a *trial* on a copy of the rows before they enter the log. So a
+//! From then on, commands of the same sort get a *trial* on a copy of the rows before they go to the leader. So a
 //! program or a peer that sends one again and again holds nobody else up.
 
 mod evidence;
+mod neighbours;
 #[cfg(debug_assertions)]
 mod planted;
-mod verdict;
 mod watched;
 
 use std::fmt;
@@ -27,10 +26,11 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use evidence::Evidence;
 pub use evidence::POISON_DIR;
-pub(crate) use verdict::{Jury, Verdict};
-pub(crate) use watched::{Attempt, Outcome, PATIENCE};
+pub(crate) use neighbours::Neighbours;
+pub(crate) use watched::{Attempt, Ended, PATIENCE};
 
 use crate::Site;
+use crate::ahead::Ahead;
 use crate::order::{Order, Row, Stamped, Step};
 
 /// How many poison commands the rows remember.
@@ -70,7 +70,7 @@ pub struct Poison {
     pub sort: Sort,
     /// About when.
     pub at: Time,
-    /// The log says so too, for a node that may have executed it.
+    /// Not used any more.
     is_confirmed: bool,
     /// An administrator has seen it.
     is_cleared: bool,
@@ -114,14 +114,7 @@ pub(crate) fn record(txn: &mut Txn, id: StepId, step: &Step) {
         Step::Order(_, stamped) => stamped.at,
         _ => load(txn, Table::Host, Row::Clock.key()).unwrap_or_default(),
     };
-    update(txn, |list| list.push(Poison { id, sort, at, is_confirmed: false, is_cleared: false }));
-}
-
-/// Returns false if these rows are the result of executing a step that the site has skipped.
-pub(crate) fn confirm(txn: &mut Txn, id: StepId) -> bool {
-    let list = all(txn);
-    update(txn, |list| list.iter_mut().filter(|it| it.id == id).for_each(|it| it.is_confirmed = true));
-    list.iter().any(|poison| poison.id == id) || list.len() == REMEMBERED && id < list[0].id
+    update(txn, |list| list.push(Poison { id, sort, at, is_confirmed: true, is_cleared: false }));
 }
 
 pub(crate) fn clear(txn: &mut Txn) {
@@ -152,14 +145,14 @@ impl Site {
         if !stamped.order.command().is_some_and(|command| self.suspects(Sort::of(command))) {
             return Some(stamped);
         }
-        let (view, jury) = (self.view(), self.0.jury.clone());
+        let (view, neighbours) = (self.view(), self.0.neighbours.clone());
         let step = Arc::new(Step::Order(view.position.0 + 1, stamped));
         let attempt = Attempt {
-            snapshot: view.rows,
+            rows: Ahead::of(view),
             steps: vec![step.clone()],
             skips_replica: false,
             is_trial: true,
-            jury: jury.clone(),
+            neighbours: neighbours.clone(),
         };
         let (passed, is_lost) = crate::blocking(move || {
             let mut worker = Worker::default();
@@ -168,20 +161,11 @@ impl Site {
         .await;
         // A lost thread keeps its memory, so whoever insists waits ever longer.
         if is_lost {
-            tokio::time::sleep(Duration::from_secs(jury.lost_threads.fetch_add(1, Relaxed))).await;
+            tokio::time::sleep(Duration::from_secs(neighbours.lost_threads.fetch_add(1, Relaxed))).await;
         }
         match Arc::into_inner(step) {
             Some(Step::Order(_, stamped)) if passed => Some(stamped),
             _ => None,
-        }
-    }
-
-    pub(crate) async fn confirm_poison(self) {
-        loop {
-            for poison in all(&self.view()).into_iter().filter(|poison| !poison.is_confirmed) {
-                self.submit(Order::ConfirmPoison(poison.id)).await;
-            }
-            self.0.jury.skipped.notified().await;
         }
     }
 }

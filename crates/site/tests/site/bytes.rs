@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::FileExt;
 
-use hawser_content::{Purpose, Saved};
+use hawser_content::{Assembly, Purpose, Saved};
 use hawser_site::BytesError;
 use hawser_site::testing::{Group, until};
 use rand::RngCore;
@@ -119,6 +119,28 @@ async fn shared_parts_of_a_file_reach_the_neighbours() {
     until("all have the first half", async || group.all().all(has_half)).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn shared_parts_outlast_a_neighbours_sweep_while_their_file_is_coming() {
+    let (group, dir) = (Group::start(3).await, tempfile::tempdir().unwrap());
+    let (gateway, mut bytes) = (group.site(0), vec![0; 48 << 20]);
+    rand::rng().fill_bytes(&mut bytes);
+    let source = hawser_content::Store::open(dir.path(), Default::default()).unwrap();
+    let saved = source.save(&bytes).unwrap();
+    let mut assembly = Assembly::new(gateway.content(), saved.content, Purpose::Incoming).unwrap();
+    let (mut parts, mut lists) = (Vec::new(), Vec::new());
+    while lists.is_empty() {
+        let blob = source.get(assembly.request(1, u64::MAX)[0]).unwrap();
+        assembly.accept(&blob).unwrap();
+        parts.extend((blob.level() == 0).then_some(blob.id));
+        lists = assembly.take_finished_lists();
+    }
+    gateway.share([&parts[..], &lists].concat());
+    let has = |blobs: &[_]| blobs.iter().all(|&blob| group.site(1).content().get(blob).is_ok());
+    until("the neighbour has the parts", async || has(&parts) && has(&lists)).await;
+    group.reclaim(1).await;
+    assert!(has(&parts));
+}
+
 /// The tree may want to keep bytes that this site never had, such as a version that was overtaken on
 /// its way. The node that is being replaced will never say that it lacks them too.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -168,4 +190,15 @@ async fn nobody_vouches_for_bytes_that_another_site_names_with_a_wrong_size() {
         assert_eq!(soon(site.secure_all(&claim, Purpose::Incoming)).await, Err(BytesError::Lost));
         assert_eq!(site.content().damaged(), []);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_scrub_that_was_under_way_goes_on_after_a_restart() {
+    let mut group = Group::start(1).await;
+    save(&group.site(0), "a", 6 << 20).await;
+    group.site(0).content().set_bookmark("scrub", Some(hawser_site::Scrub::default()));
+    group.stop(0).await;
+    group.restart(0).await;
+    flip_a_stored_byte(&group, 0, 500_000);
+    until("it finds the damage", async || !group.site(0).content().damaged().is_empty()).await;
 }

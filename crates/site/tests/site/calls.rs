@@ -103,6 +103,21 @@ async fn damaged_rows_are_made_again() {
     soon(lookup(&group.site(2), "a")).await.unwrap();
 }
 
+#[cfg(debug_assertions)]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bug_that_one_call_of_a_crowd_meets_costs_none_of_the_others() {
+    let group = Group::start(1).await;
+    let site = group.site(0);
+    std::fs::write(group.dir(0).join("planted"), "panic shown").unwrap();
+    let names = Vec::from_iter((0..60).map(|it| if it == 40 { "poison".to_owned() } else { it.to_string() }));
+    let made =
+        futures_util::future::join_all(names.iter().map(|name| create(&site, name, Content::EMPTY))).await;
+    for (name, made) in names.iter().zip(made) {
+        assert_eq!(made.err(), (name == "poison").then_some(hawser_tree::CallError::Poison), "{name}");
+        assert_eq!(lookup(&site, name).await.is_ok(), name != "poison");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_that_the_log_has_left_behind_is_sent_all_rows_with_the_locks() {
     let group = Group::start(3).await;
@@ -123,13 +138,19 @@ async fn a_node_that_the_log_has_left_behind_is_sent_all_rows_with_the_locks() {
 
     group.deafen(node, true);
     site.lock(lock.clone()).await;
-    // Refused by the tree, but they fill the log all the same.
-    let ballast = AttrChange::Xattr { name: b"user.a".to_vec(), value: Some(vec![7; 1 << 20]) };
+    let mut ballast = Vec::new();
+    for number in 0..32 {
+        ballast.push(create(&site, &number.to_string(), Content::EMPTY).await.unwrap().ino);
+    }
     let log_has_its_start = || group.dir(leader).join("log/000000000001.log").exists();
     assert!(log_has_its_start());
     until("the leader has purged its log", async || {
-        let call = Call::SetAttrs { ino: file, changes: vec![ballast.clone()], atime: None };
-        site.call(0, call).await.unwrap_err();
+        for &ino in &ballast {
+            // The log is compressed, so only random bytes fill it.
+            let value = Some(rand::random_iter().take(60_000).collect());
+            let changes = vec![AttrChange::Xattr { name: b"user.a".to_vec(), value }];
+            site.call(0, Call::SetAttrs { ino, changes, atime: None }).await.unwrap();
+        }
         !log_has_its_start()
     })
     .await;
@@ -143,4 +164,25 @@ async fn a_node_that_the_log_has_left_behind_is_sent_all_rows_with_the_locks() {
         behind.confirmed().await.tree().totals().digest,
         site.confirmed().await.tree().totals().digest
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_removal_by_way_of_a_backups_name_does_not_pass_for_roots() {
+    let (group, [alice, carol]) = (Group::start(1).await, [7001, 7003]);
+    let site = group.site(0);
+    let drawing = bytes::write(&site, 100_000).0;
+    site.call(alice, creation("log.bak", drawing.content)).await.unwrap();
+    bytes::save(&site, "log", 100_000).await;
+    let is_quiet = async || !site.fresh().await.tree().needs_ticks();
+    hawser_site::testing::until("neither is new", is_quiet).await;
+
+    let (from, to, mode) = (at("log"), at("log.bak"), hawser_tree::RenameMode::Replace);
+    site.call(carol, Call::Rename { from, to, mode, basis: None, remover: None, just_closed: false })
+        .await
+        .unwrap();
+    site.call(0, Call::Unlink(at("log.bak"), Default::default())).await.unwrap();
+    hawser_site::testing::until("both are deleted", is_quiet).await;
+    let view = site.fresh().await;
+    let past = view.tree().holdings(None).flat_map(|it| it.past).find(|it| it.content == drawing.content);
+    assert_eq!(past.unwrap().deleter, Some(carol));
 }

@@ -7,22 +7,28 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::applier::Machine;
-use crate::machine::{Era, Index, Notes, Pieces, StateMachine};
-use crate::types::{Batch, LeaderId};
+use crate::machine::{Executor, Index, Notes, Pieces, StateMachine, Work};
+use crate::types::{LeaderId, Payload};
 use crate::wal::{self, Found};
 
 /// Openraft's suite looks only at what this crate keeps for the machine.
 pub(crate) struct Rowless;
 
+impl Executor for Rowless {
+    fn execute(&mut self, work: &Work) -> io::Result<Bytes> {
+        Ok(vec![0; work.commands.len()].into())
+    }
+}
+
 impl StateMachine for Rowless {
     fn open(&mut self) -> io::Result<Notes> {
         Ok(Notes::new())
     }
-    fn begin(&mut self, _: Index, _: Era) -> io::Result<()> {
-        Ok(())
+    fn executor(&mut self, _: Index) -> Box<dyn Executor> {
+        Box::new(Self)
     }
-    fn execute(&mut self, _: Index, _: u64, commands: &[Bytes]) -> io::Result<Vec<Bytes>> {
-        Ok(vec![Bytes::new(); commands.len()])
+    fn apply(&mut self, outcome: &[u8]) -> io::Result<Vec<Bytes>> {
+        Ok(vec![Bytes::new(); outcome.len()])
     }
     fn commit(&mut self, _: Index, _: &[(u64, Option<Bytes>)]) -> io::Result<()> {
         Ok(())
@@ -73,18 +79,8 @@ async fn append(store: &Store, term: u64, indexes: std::ops::Range<u64>) {
 
 async fn append_bytes(store: &Store, term: u64, indexes: std::ops::Range<u64>, bytes: usize) {
     for index in indexes {
-        let commands = vec![Bytes::from(vec![0xee; bytes])];
-        let batch = Batch {
-            node: 1,
-            run: 1,
-            serial: index,
-            handling: crate::Handling::Ordinary,
-            commands,
-            nonce: 0,
-            elapsed_ms: 0,
-            cold_from: None,
-        };
-        let entry = Entry { log_id: id(term, index), payload: EntryPayload::Normal(batch) };
+        let part = Payload::Part(Bytes::from(vec![0xee; bytes]));
+        let entry = Entry { log_id: id(term, index), payload: EntryPayload::Normal(part) };
         store.write(vec![Record::Append(entry)]).await.unwrap();
     }
 }

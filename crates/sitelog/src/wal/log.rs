@@ -3,17 +3,19 @@
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 
-use bytes::Bytes;
+use hawser_model::codec;
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 
+use crate::machine::Logged;
 use crate::submit::Handling;
-use crate::types::{Entry, LogId, Roster, Vote, entry_bytes, handling};
+use crate::types::{Entry, LogId, OldEntry, Payload, Roster, Vote, entry_bytes, handling};
 
 /// One change to the log.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Record {
-    Append(Entry),
+    /// Only read.
+    AppendOld(OldEntry),
     Vote(Vote),
     /// Drops the entries from this index on.
     Truncate(u64),
@@ -24,9 +26,18 @@ pub(crate) enum Record {
     Incomplete(bool),
     /// Changes nothing, but says that every entry so far has a lower index than this. See `salvage`.
     End(u64),
+    Append(Entry),
 }
 
 impl Record {
+    /// The records of one frame, with [`Self::AppendOld`] turned into [`Self::Append`].
+    pub(super) fn decode_all(body: &[u8]) -> Result<impl Iterator<Item = Self>, codec::DecodeError> {
+        Ok(codec::decode::<Vec<Self>>(body)?.into_iter().map(|record| match record {
+            Self::AppendOld(entry) => Self::Append(entry.into()),
+            record => record,
+        }))
+    }
+
     pub(super) fn index(&self) -> Option<u64> {
         match self {
             Self::Append(entry) => Some(entry.log_id.index),
@@ -63,7 +74,7 @@ impl Head {
             Record::Purge(last) => self.purged = Some(last),
             Record::Reset(last) => self.purged = last,
             Record::Incomplete(incomplete) => self.incomplete = incomplete,
-            Record::Append(_) | Record::Truncate(_) | Record::End(_) => {}
+            Record::AppendOld(_) | Record::Append(_) | Record::Truncate(_) | Record::End(_) => {}
         }
     }
 }
@@ -83,6 +94,7 @@ impl Log {
         self.head.play(&record);
         let dropped = match record {
             Record::Vote(_) | Record::Incomplete(_) | Record::End(_) => return,
+            Record::AppendOld(entry) => return self.play(Record::Append(entry.into())),
             Record::Append(entry) => {
                 if let EntryPayload::Membership(membership) = &entry.payload {
                     self.rosters.push(Roster::new(Some(entry.log_id), membership.clone()));
@@ -106,13 +118,26 @@ impl Log {
         self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.head.purged)
     }
 
-    /// The commands of the entries at `indexes`.
-    pub fn commands(&self, indexes: impl RangeBounds<u64>) -> Vec<Bytes> {
-        let batches = self.entries.range(indexes).filter_map(|(_, entry)| match &entry.payload {
-            EntryPayload::Normal(batch) => Some(batch),
-            _ => None,
-        });
-        batches.flat_map(|batch| batch.commands.iter().cloned()).collect()
+    /// What the entries at `indexes` hold for the machine. An outcome whose first parts were purged has been synced, and is left out.
+    pub fn logged(&self, indexes: impl RangeBounds<u64>) -> Vec<Logged> {
+        let (mut all, mut parts, mut next) = (Vec::new(), Vec::new(), 0);
+        for (&index, entry) in self.entries.range(indexes) {
+            // A damaged log has gaps.
+            if std::mem::replace(&mut next, index + 1) != index {
+                parts.clear();
+            }
+            match &entry.payload {
+                EntryPayload::Normal(Payload::Part(part)) => parts.push(part.clone()),
+                EntryPayload::Normal(Payload::Executed(it)) => {
+                    all.extend(it.outcome(std::mem::take(&mut parts)).map(Logged::Outcome))
+                }
+                EntryPayload::Normal(Payload::Commands(it)) => {
+                    all.extend(it.commands.iter().cloned().map(Logged::Command))
+                }
+                EntryPayload::Blank | EntryPayload::Membership(_) => parts.clear(),
+            }
+        }
+        all
     }
 
     pub fn bytes(&self) -> usize {

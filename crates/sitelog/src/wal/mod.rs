@@ -147,7 +147,7 @@ fn play(number: u64, bytes: &[u8], log: &mut Log, files: &mut Files) -> Result<(
     let mut segment = Segment { number, last_index: None };
     let mut offset = frame::length(body.len());
     while let Some(body) = frame::decode(number, bytes, offset) {
-        for record in codec::decode::<Vec<Record>>(body).map_err(Fault::Format)? {
+        for record in Record::decode_all(body).map_err(Fault::Format)? {
             segment.last_index = segment.last_index.max(record.index());
             log.play(record);
         }

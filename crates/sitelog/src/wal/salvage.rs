@@ -11,13 +11,13 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use bytes::Bytes;
 use hawser_model::codec;
 use openraft::LogIdOptionExt;
 
 use super::frame::{self, End};
 use super::writer::segment_bytes;
 use super::{Head, Log, Opening, Record, list, move_aside, path, sync_dir};
+use crate::machine::Logged;
 use crate::types::{LogId, Vote};
 
 /// Puts right the frames that can be. Returns whether there were any.
@@ -102,7 +102,7 @@ impl Salvage {
         loop {
             if let Some(body) = frame::decode(number, bytes, offset) {
                 if offset > 0 {
-                    codec::decode::<Vec<Record>>(body)?.into_iter().for_each(|record| self.play(record));
+                    Record::decode_all(body)?.for_each(|record| self.play(record));
                 } else {
                     let opening: Opening = codec::decode(body)?;
                     if previous != Some((number.wrapping_sub(1), opening.previous_end)) {
@@ -142,9 +142,9 @@ impl Salvage {
         self.rest.play(record);
     }
 
-    /// Those that the new log will not have.
-    pub fn spent_commands(&self) -> Vec<Bytes> {
-        self.all.commands(..=self.applied.index)
+    /// What the new log will not have.
+    pub fn spent(&self) -> Vec<Logged> {
+        self.all.logged(..=self.applied.index)
     }
 
     /// Begins a new log after what is applied, which must be durable, and sets the old files aside.

@@ -1,5 +1,6 @@
 //! Submitting and reading, with nodes that are killed, frozen and cut off.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -131,6 +132,21 @@ fn a_reply_survives_in_a_snapshot() {
 }
 
 #[test]
+fn a_node_that_has_missed_forty_times_the_usual_log_is_spared_a_large_snapshot() {
+    let site = Site::retaining(3, 50_000);
+    let [leader, away, _] = site.settle()[..] else { panic!() };
+    (1..=3).for_each(|id| site.log(id).note_snapshot_cost(u64::MAX));
+    site.isolate(away);
+    site.fill(leader, 40, 50_000);
+    // Time for a purge. A busy machine can only make this pass when it should not.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    site.heal();
+    site.check();
+    let has_room = hawser_reserve::is_far_from_full(&site.dir(leader));
+    assert!(site.disks[&away].lock().imports == 0 || !has_room);
+}
+
+#[test]
 fn the_leadership_can_be_handed_over() {
     let site = Site::of(3);
     let [leader, follower, heir] = site.settle()[..] else { panic!() };
@@ -197,5 +213,48 @@ fn nonsense_from_a_peer_changes_nothing() {
     })
     .wait();
     site.write(1).wait();
+    site.check();
+}
+
+#[test]
+fn a_node_that_returns_executes_nothing_that_it_has_missed() {
+    let mut site = Site::of(3);
+    site.kill(3);
+    site.fill(1, 20, 0);
+    site.start(3);
+    site.check();
+    assert_eq!(site.disks[&3].lock().worked_out.load(SeqCst), 0);
+}
+
+#[test]
+fn what_a_deposed_leader_has_executed_ahead_is_never_shown() {
+    let site = Site::of(3);
+    let [leader, follower, _] = site.settle()[..] else { panic!() };
+    site.isolate(leader);
+    // Its outcome takes several entries.
+    let write = site.on(leader, |client| async move { client.write(3 << 20).await });
+    let place = site.write(follower).wait();
+    let write = write.stays_waiting();
+    assert_eq!(site.disks[&leader].lock().executed, 0);
+    site.heal();
+    assert!(write.wait() > place);
+    site.check();
+}
+
+#[test]
+fn long_outcomes_are_whole_or_void_whenever_their_leader_dies() {
+    let mut site = Site::of(3);
+    for _ in 0..4 {
+        let [leader, follower, _] = site.settle()[..] else { panic!() };
+        let before = site.disks[&leader].lock().worked_out.load(SeqCst);
+        let acknowledged = site.acknowledged();
+        let write = site.on(follower, |client| async move { client.write(4_000_000).await });
+        until("it is on its way", || {
+            site.disks[&leader].lock().worked_out.load(SeqCst) > before || site.acknowledged() > acknowledged
+        });
+        site.kill(leader);
+        write.wait();
+        site.start(leader);
+    }
     site.check();
 }

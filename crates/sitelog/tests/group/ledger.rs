@@ -2,9 +2,11 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use hawser_sitelog::{Chore, Era, Index, Notes, Pieces, StateMachine};
+use hawser_model::codec;
+use hawser_sitelog::{Chore, Executor, Index, Logged, Notes, Pieces, StateMachine, Work};
 use parking_lot::Mutex;
 
 #[derive(Clone, Default)]
@@ -22,7 +24,10 @@ pub struct Disk {
     /// Most tests leave this off, so that a power cut takes back as much as it can.
     pub takes_checkpoints: bool,
     pub imports: usize,
+    /// How many commands have come to it through the log, as such or as outcomes.
     pub executed: usize,
+    /// How many its own executors have been given.
+    pub worked_out: Arc<AtomicUsize>,
     /// How many commands it has been shown that it had not committed.
     pub recalled_unapplied: usize,
 }
@@ -36,7 +41,7 @@ impl Disk {
         self.synced.rows == self.committed.rows
     }
 
-    /// The rows that `begin` wrote.
+    /// The rows with which eras began.
     pub fn eras(&self) -> Vec<String> {
         let rows = self.committed.rows.iter().filter(|row| row.starts_with(b"era "));
         rows.map(|row| String::from_utf8_lossy(row).into_owned()).collect()
@@ -46,6 +51,29 @@ impl Disk {
 pub struct Ledger {
     pub disk: Arc<Mutex<Disk>>,
     pub pending: Vec<Bytes>,
+}
+
+/// The row of an era that begins, the commands, and the place of the first.
+type Outcome = (Option<Bytes>, Vec<Bytes>, usize);
+
+pub fn commands_of(outcome: &[u8]) -> Vec<Bytes> {
+    codec::decode::<Outcome>(outcome).unwrap().1
+}
+
+struct Clerk {
+    rows: usize,
+    worked_out: Arc<AtomicUsize>,
+}
+
+impl Executor for Clerk {
+    fn execute(&mut self, work: &Work) -> io::Result<Bytes> {
+        let era = work.era.map(|era| format!("era {} {}", if era.cold { "cold" } else { "warm" }, era.nonce));
+        let first = self.rows + usize::from(era.is_some());
+        self.rows = first + work.commands.len();
+        self.worked_out.fetch_add(work.commands.len(), Ordering::SeqCst);
+        let outcome: Outcome = (era.map(Bytes::from), work.commands.clone(), first);
+        Ok(codec::encode(&outcome).into())
+    }
 }
 
 impl StateMachine for Ledger {
@@ -58,25 +86,27 @@ impl StateMachine for Ledger {
         Ok(disk.committed.notes.clone())
     }
 
-    fn begin(&mut self, _: Index, era: Era) -> io::Result<()> {
-        self.pending.push(format!("era {} {}", if era.cold { "cold" } else { "warm" }, era.nonce).into());
+    fn executor(&mut self, _: Index) -> Box<dyn Executor> {
+        let disk = self.disk.lock();
+        Box::new(Clerk { rows: disk.committed.rows.len(), worked_out: disk.worked_out.clone() })
+    }
+
+    fn recall(&mut self, logged: &Logged) -> io::Result<()> {
+        let commands = match logged {
+            Logged::Outcome(outcome) => commands_of(outcome),
+            Logged::Command(command) => vec![command.clone()],
+        };
+        let mut disk = self.disk.lock();
+        disk.recalled_unapplied += commands.iter().filter(|it| !disk.committed.rows.contains(it)).count();
         Ok(())
     }
 
-    fn recall(&mut self, command: &[u8]) -> io::Result<()> {
-        let mut disk = self.disk.lock();
-        disk.recalled_unapplied += usize::from(!disk.committed.rows.iter().any(|row| row == command));
-        Ok(())
-    }
-
-    fn execute(&mut self, _: Index, _: u64, commands: &[Bytes]) -> io::Result<Vec<Bytes>> {
-        let mut disk = self.disk.lock();
-        let first = disk.committed.rows.len() + self.pending.len();
-        for command in commands {
-            disk.executed += 1;
-            self.pending.push(Bytes::copy_from_slice(command));
-        }
-        Ok((first..first + commands.len()).map(|place| place.to_string().into()).collect())
+    fn apply(&mut self, outcome: &[u8]) -> io::Result<Vec<Bytes>> {
+        let (era, commands, first): Outcome = codec::decode(outcome).unwrap();
+        self.disk.lock().executed += commands.len();
+        let replies = (first..first + commands.len()).map(|place| place.to_string().into()).collect();
+        self.pending.extend(era.into_iter().chain(commands));
+        Ok(replies)
     }
 
     fn commit(&mut self, _: Index, notes: &[(u64, Option<Bytes>)]) -> io::Result<()> {

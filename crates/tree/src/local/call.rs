@@ -3,7 +3,7 @@
 //! Calls act on what is shown, and have exactly their POSIX effect on it. Permissions are the
 //! caller's to check.
 
-use hawser_model::{AttrChange, Attrs, Body, Content, Name, NodeId, Place, Seen, SiteId, Time};
+use hawser_model::{Added, AttrChange, Attrs, Body, Content, Name, NodeId, Place, Seen, SiteId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{ConflictKind, Item};
@@ -177,6 +177,13 @@ pub struct Save {
     pub public: Option<Content>,
     /// It keeps its name against versions saved earlier at other sites, even those yet to arrive.
     pub claim: bool,
+    /// Calls that are made first, each for its user, so that they need no command of their own. If any fails, so does the save.
+    #[serde(with = "Added::<4601>")]
+    pub riders: Vec<(u32, Call)>,
+    /// The bytes were appended to this file, and `ino` is its [own side](crate::View::own_side). It stays as it was, under
+    /// a new number. So its handles, which have seen the bytes in it, are left with a file that has been replaced.
+    #[serde(with = "Added::<4851>")]
+    pub in_place_of: Option<Ino>,
 }
 
 impl Save {
@@ -199,6 +206,8 @@ impl Save {
             writing: Writing::default(),
             public: None,
             claim: false,
+            riders: Vec::new(),
+            in_place_of: None,
         }
     }
 }
@@ -365,7 +374,7 @@ pub enum CallError {
 }
 
 /// Something that a command changed, for whoever caches the tree or waits on it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Event {
     /// An inode's content, attributes or name changed, or it is no longer shown.
     Inode(Ino),

@@ -24,7 +24,12 @@ use crate::{DraftId, Tree, View};
 impl Tree<'_> {
     /// `changed` has the files that are in no draft, with their faces before the command changed them.
     pub(crate) fn defer_for_drafts(&mut self, mut changed: BTreeMap<ObjectId, Vec<Face>>) {
-        if self.header.totals.timed_drafts > 0 {
+        let is_vacated =
+            |place| self.rows().get(Table::Vacancies, self.name_row(&place).1.as_ref()).is_some();
+        if self.header.totals.timed_drafts > 0
+            && !changed.is_empty()
+            && (self.header.shared_places > 0 || self.touched.places().any(is_vacated))
+        {
             let view = self.view();
             let waiting =
                 changed.iter().filter_map(|(id, was)| Some((*id, view.draft_in_the_way(*id, was)?)));

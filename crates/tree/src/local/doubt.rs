@@ -23,8 +23,9 @@ use hawser_model::{Body, Lamport, Moment, ObjectId, Origin, Place, Sealed, Seen,
 use hawser_rules::is_backup_of;
 use serde::{Deserialize, Serialize};
 
+use super::sketch::Before;
 use super::{Draft, Journal};
-use crate::shown::face::Face;
+use crate::shown::face::{DRAFT, Face};
 use crate::shown::record::Record;
 use crate::storage::{Table, load};
 use crate::{DraftId, Ino, Tree, View};
@@ -144,11 +145,12 @@ impl View<'_> {
         load(self.rows, Table::Meta, AWAITED_KEY)
     }
 
-    /// Tells whether a file is incoming that a draft may have gone on as: one that this site made or saved in the future
+    /// Tells whether a file is incoming that a draft or a repeat may have gone on as: one that this site made or saved in the future
     /// which it has forgotten, one with a draft's bytes, or a backup beside a draft's file.
     fn may_replace_a_draft(&self) -> impl Fn(ObjectId) -> bool {
         let objects = self.drafts_in_doubt().into_iter().flat_map(|(_, draft)| draft.objects);
-        let faces = Vec::from_iter(objects.flat_map(|id| self.record(id).faces(id)));
+        let repeats = self.repeats().into_iter().map(|it| it.face);
+        let faces = Vec::from_iter(objects.flat_map(|id| self.record(id).faces(id)).chain(repeats));
         let bodies: HashSet<Body> = faces.iter().map(|face| face.body.clone()).collect();
         move |id| {
             let (site, first) = (self.site(), Seen { object: id, version: id.0 });
@@ -192,11 +194,36 @@ impl Tree<'_> {
         }
         for (id, draft) in self.view().all_drafts() {
             if !draft.is_stuck && !draft.is_in_doubt {
+                draft.objects.iter().for_each(|object| self.drop_idle_claim(*object));
                 let was_open = self.view().has_open_files(&draft);
                 let mut behind = self.view().barriers_of(&draft);
                 behind.append(&mut self.take_draft(id).behind);
                 self.put_draft(id, &Draft { is_in_doubt: true, was_open, behind, ..draft });
             }
+        }
+    }
+
+    /// A database's save claims its name although nothing else wants that. Sealed again, it would take it from its own future.
+    fn drop_idle_claim(&mut self, id: ObjectId) {
+        let (view, old) = (self.view(), self.view().record(id));
+        if old.has_forked() || old.missing().next().is_some() {
+            return;
+        }
+        let mut record = old.clone();
+        for slot in record.sketch.iter_mut().flat_map(|sketch| &mut sketch.slots) {
+            let earlier = match &slot.before {
+                Before::New => Lamport(0),
+                Before::Shown(before) => before.claim,
+                Before::Unshown(_) => continue,
+            };
+            let idle = slot
+                .now
+                .iter_mut()
+                .filter(|face| face.claim == DRAFT && !face.apart && !view.is_contested(face));
+            idle.for_each(|face| face.claim = earlier);
+        }
+        if record != old {
+            self.store(id, record);
         }
     }
 

@@ -1,8 +1,9 @@
 //! Drafts: which objects are sealed together, and when.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
 
-use hawser_model::{Barriers, Moment, Name, ObjectId, Place, Sealed};
+use hawser_model::{Barriers, Moment, Name, ObjectId, Place, Sealed, Time};
 use hawser_rules::is_backup_of;
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +18,7 @@ use crate::view::Directory;
 use crate::{Call, DraftId, Ino, Object, Save, Tree, View};
 
 /// How long a vacated name waits to be refilled, and a file that has been closed stays new.
-pub(super) const REFILL_MS: u64 = 2_000;
+pub(crate) const REFILL_MS: u64 = 2_000;
 
 /// How long a new file waits, in case it is a temporary one that is about to be renamed or removed. A finished
 /// save waits no longer. The clock counts this much of any stall, so later calls cannot wipe out either.
@@ -29,9 +30,11 @@ const RETRY_MS: u64 = 100;
 /// A chain of renames could join drafts for ever, so one with more objects than this is sealed.
 const MAX_OBJECTS: usize = 64;
 
+/// So many drafts' numbers before a folder's deletes are searched for the files that replace them.
+const MAX_LINGERING: u64 = 512;
+
 /// These begin the rows of `Table::Meta` that list drafts by [`Draft::began`] and [`Draft::unsealed_since`].
-const BEGAN_ROW: &[u8] = b"began";
-const UNSEALED_ROW: &[u8] = b"unsealed";
+const LISTS: [&[u8]; 2] = [b"began", b"unsealed"];
 
 /// Objects whose changes will be one entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +58,9 @@ pub(crate) struct Draft {
     pub was_open: bool,
     /// The barriers above its directories then, to which its files are [confined](super::confine).
     pub behind: BTreeMap<ObjectId, Barriers>,
+    /// If it only deletes: when the last of that was asked for.
+    #[serde(with = "hawser_model::Added::<3218>")]
+    pub deleted_at: Option<Time>,
 }
 
 /// Why drafts are edited.
@@ -100,16 +106,6 @@ impl View<'_> {
             || self.is_dating()
     }
 
-    /// What the next entry may say of the drafts.
-    pub fn sealed(&self) -> Sealed {
-        let [closed, count] = [BEGAN_ROW, UNSEALED_ROW].map(|row| {
-            let first = self.rows.scan(Table::Meta, row, row).next();
-            let before_first = first.map(|(_, value)| decode_row::<u64>(Table::Meta, &value) - 1);
-            before_first.or(self.header.last_change.map(|last| last.count)).unwrap_or(0)
-        });
-        Sealed { count, closed, after: self.header.began_after }
-    }
-
     /// Whether there is any draft.
     pub fn has_drafts(&self) -> bool {
         self.rows.scan(Table::Drafts, &[], &[]).next().is_some()
@@ -132,6 +128,35 @@ impl View<'_> {
         };
         let waiting = self.all_drafts().into_iter().filter(|(_, it)| it.timer.is_some() && !it.is_in_doubt);
         waiting.filter(|(_, draft)| is_meant(draft)).map(|(id, _)| id).collect()
+    }
+
+    /// The lingering new files that a user made just before the `deletes` that emptied `dir`, with the names of what was deleted.
+    /// Logged after those, they could not be taken for their [revisions](crate::shown::revisions).
+    pub(super) fn revisions_in_drafts(
+        &self,
+        uid: u32,
+        deletes: &BTreeSet<DraftId>,
+        dir: &Directory,
+    ) -> Vec<DraftId> {
+        let Some(first) = deletes.first() else {
+            return Vec::new();
+        };
+        let is_revision = |slot: Slot| {
+            slot.before == Before::New
+                && slot.hold.is_none()
+                && slot.now.is_some_and(|face| !self.left_name(dir, &face.place.name).is_empty())
+        };
+        let is_meant = |draft: Draft| {
+            let sketches = draft.objects.iter().filter_map(|object| self.record(*object).sketch);
+            let lingers = draft.timer.is_some() && !draft.is_in_doubt && draft.deleted_at.is_none();
+            draft.uid == uid && lingers && sketches.flat_map(|sketch| sketch.slots).all(is_revision)
+        };
+        let from = Key::new().number(first.0.saturating_sub(MAX_LINGERING));
+        let rows = self.rows.scan(Table::Drafts, &[], from.as_ref());
+        rows.map(|(key, row)| (DraftId(Key::split_number(&key).0), row))
+            .take_while(|(id, _)| id < first)
+            .filter_map(|(id, row)| is_meant(decode_row(Table::Drafts, &row)).then_some(id))
+            .collect()
     }
 
     /// Sealing ahead of a call must let nothing through that the caller has not seen.
@@ -188,6 +213,12 @@ impl Edit<'_, '_> {
         let timer = self.timer(running, vacated);
         let id = joined.first().copied().unwrap_or_else(|| self.tree.header.next_draft());
         let (objects, uid) = (self.records.iter().map(|(id, _)| *id).collect(), self.author());
+        let mut slots = self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|it| &it.slots);
+        let deleted_at = match cause {
+            _ if slots.any(|slot| slot.now.is_some()) => None,
+            Cause::Call => Some(self.tree.now),
+            _ => drafts.iter().filter_map(|draft| draft.deleted_at).max(),
+        };
         for (object, mut record) in std::mem::take(&mut self.records) {
             record.sketch.iter_mut().for_each(|sketch| sketch.draft = Some(id));
             self.tree.store(object, record);
@@ -213,6 +244,7 @@ impl Edit<'_, '_> {
             is_in_doubt,
             was_open: is_in_doubt && (change.is_some() || drafts.iter().any(|draft| draft.was_open)),
             behind: drafts.iter().flat_map(|draft| draft.behind.clone()).collect(),
+            deleted_at,
         };
         self.tree.put_draft(id, &draft);
         (id, is_due && !is_in_doubt)
@@ -283,6 +315,19 @@ impl Edit<'_, '_> {
 }
 
 impl Tree<'_> {
+    /// What the next entry may say of the drafts.
+    pub fn sealed(&self) -> Sealed {
+        let [closed, count] = std::array::from_fn(|list| {
+            let (row, floor) = (LISTS[list], &self.touched.draft_floors[list]);
+            let from = Key::new().bytes(row).number(floor.load(Relaxed));
+            let first = self.rows().scan(Table::Meta, row, from.as_ref()).next();
+            let first = first.map(|(_, value)| decode_row::<u64>(Table::Meta, &value));
+            floor.store(first.unwrap_or(u64::MAX), Relaxed);
+            first.map(|first| first - 1).or(self.header.last_change.map(|last| last.count)).unwrap_or(0)
+        });
+        Sealed { count, closed, after: self.header.began_after }
+    }
+
     /// Lets time pass, and seals the drafts that fall due.
     pub fn tick(&mut self, elapsed_ms: u64, journal: &mut dyn Journal) {
         self.note_stopwatch();
@@ -348,7 +393,7 @@ impl Tree<'_> {
             Call::Save(Save { ino, .. }) | Call::Release { ino, .. } => view.stat(*ino),
             _ => return,
         };
-        let Some(id) = file.ok().and_then(|file| view.record(file.seen.object).draft()) else { return };
+        let Some(id) = file.ok().and_then(|file| view.decoded(file.seen.object).draft()) else { return };
         let Some(draft) = view.draft(id).filter(|it| it.uid != uid && !it.is_stuck) else { return };
         let sketches = draft.objects.iter().filter_map(|object| view.record(*object).sketch);
         let slots = Vec::from_iter(sketches.flat_map(|it| it.slots));
@@ -407,6 +452,7 @@ impl Tree<'_> {
     }
 
     pub(super) fn put_draft(&mut self, id: DraftId, draft: &Draft) {
+        self.touched.draft_floors = Default::default();
         self.txn.put(Table::Drafts, Key::new().number(id.0), draft);
         draft.listings(id).for_each(|(key, count)| self.txn.put(Table::Meta, key, &count));
         self.header.totals.drafts_in_doubt += u64::from(draft.is_in_doubt);
@@ -437,7 +483,7 @@ impl Timer {
 
 impl Draft {
     fn listings(&self, id: DraftId) -> impl Iterator<Item = (Key, u64)> {
-        let rows = [(BEGAN_ROW, Some(self.began)), (UNSEALED_ROW, self.unsealed_since)].into_iter();
+        let rows = LISTS.into_iter().zip([Some(self.began), self.unsealed_since]);
         rows.filter_map(move |(row, count)| Some((Key::new().bytes(row).number(count?).number(id.0), count?)))
     }
 }

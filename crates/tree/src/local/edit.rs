@@ -104,7 +104,7 @@ impl<'t, 'a> Edit<'t, 'a> {
         let position = |records: &[(ObjectId, Record)]| records.iter().position(|(open, _)| *open == id);
         if position(&self.records).is_none() {
             let view = self.tree.view();
-            let mut record = view.record(id);
+            let mut record = Record::clone(&view.decoded(id));
             let draft = record.draft().and_then(|draft| view.draft(draft));
             if record.sketch.is_none() {
                 record.sketch = Some(Sketch::frozen(record.faces(id)));
@@ -237,10 +237,10 @@ impl<'t, 'a> Edit<'t, 'a> {
 
     /// Removes a thing from its slots.
     pub fn take(&mut self, slots: &[SlotRef]) -> Inode {
-        let inode = self.inode(slots);
+        let (inode, uid) = (self.inode(slots), self.by.uid);
         for slot in slots {
             let slot = self.slot(*slot);
-            (slot.now, slot.hold) = (None, None);
+            (slot.now, slot.hold, slot.remover) = (None, None, Some(uid));
         }
         inode
     }

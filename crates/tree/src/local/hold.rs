@@ -1,12 +1,26 @@
 //! The end of a hold: a file that was kept from other sites is released, or its writer has gone.
 
-use hawser_model::{Lamport, NodeId};
+use hawser_model::{Lamport, NodeId, Place};
 
 use super::edit::{Edit, Inode, SlotRef};
 use super::{Journal, Unseen};
 use crate::local::sketch::Hold;
 use crate::shown::face::{DRAFT, Face, Kept};
-use crate::{Companion, DraftId, Fate, Ino, NO_NODE, Tree, UNFINISHED_XATTR};
+use crate::{Companion, DraftId, Fate, Ino, Item, NO_NODE, Tree, UNFINISHED_XATTR, View};
+
+impl View<'_> {
+    /// Whether the database at `place` has a log or journal that a dead node has left, and none that a program has written since.
+    /// Even a reader copies that in. These rows may be a backup, so the result must not take the name from its own future.
+    pub(super) fn has_only_left_companions(&self, place: &Place) -> bool {
+        let is_left = |file: &Item| {
+            let mut slots = self.record(file.seen.object).sketch.into_iter().flat_map(|sketch| sketch.slots);
+            let slot = slots.find(|slot| slot.now.as_ref().is_some_and(|now| now.ino == file.ino));
+            slot.and_then(|it| it.hold).is_some_and(|hold| hold.holders.iter().all(|(by, _)| *by == NO_NODE))
+        };
+        let companions = [Companion::Journal, Companion::Wal].map(|kind| self.companion_of(place, kind));
+        companions.iter().any(Option::is_some) && companions.iter().flatten().all(is_left)
+    }
+}
 
 impl Tree<'_> {
     /// Ends the holds of a node that has died. What it had saved meets its [`Fate`]; what it had only
@@ -117,6 +131,9 @@ impl Edit<'_, '_> {
     fn set_aside_rewrite(&mut self, slot: SlotRef, hold: Hold, has_closed: bool) {
         self.slot(slot).hold = Some(hold.clone());
         let whole = self.slot(slot).public();
+        // Its writer may still run, and open the folder up in the belief that the old bytes are gone.
+        let old = self.slot(slot).being_overwritten().filter(|_| !has_closed).cloned();
+        self.first.extend(old.and_then(|old| self.tree.view().concealment(&old)));
         self.slot(slot).hold = None;
         if let Some(closed) = hold.overwritten_close() {
             self.copy_last_close(slot, closed, whole.as_ref());
@@ -134,6 +151,8 @@ impl Edit<'_, '_> {
             // A claim is to one name, and the save may have brought a conflict copy to another.
             let claim = if before.place == whole.place { claim } else { Lamport(0) };
             whole = Face { seen, author, saved_at, claim, apart, ..whole };
+            let begun = self.face(slot).clone();
+            self.note_undone(&begun, seen);
         }
         let (mut unfinished, place) = (self.take(&[slot]), whole.place.clone());
         *(if has_closed { &mut unfinished.ino } else { &mut whole.ino }) = self.tree.header.next_ino();

@@ -164,7 +164,12 @@ impl Loader<'_, '_> {
     fn flush(&mut self) {
         // Landed before they exist, so each is indexed once and is never incoming. Such a record shows nothing.
         for Op { seen, .. } in &self.ops {
-            let landed = Landed { version: seen.version, ino: self.tree.header.next_ino(), superseded: None };
+            let landed = Landed {
+                version: seen.version,
+                ino: self.tree.header.next_ino(),
+                superseded: None,
+                is_disowned: false,
+            };
             let record = Record { landed: vec![landed], ..Record::default() };
             self.tree.txn.set_object_row(
                 Table::Objects,

@@ -16,9 +16,11 @@ mod import;
 mod life;
 mod namespace;
 mod overtaken;
+mod own_side;
 mod packages;
 mod plan;
 pub(crate) mod rearrange;
+pub(crate) mod regrant;
 mod repeat;
 mod replace;
 pub(crate) mod rescue;
@@ -38,9 +40,10 @@ use hawser_model::Op;
 pub(crate) use astray::{Stray, stray_key};
 pub(crate) use confine::confined_key;
 pub use doubt::{DraftInDoubt, Hindsight};
-pub(crate) use draft::Draft;
+pub(crate) use draft::{Draft, REFILL_MS};
 pub use import::{Imported, Protection, Shipment, placeholder};
 pub use plan::Plan;
+pub use seal::MAX_BACKDATING_S;
 pub use stall::{LEAST_REFILL_MS, Stopwatch};
 pub use unread::Unread;
 pub(crate) use unseen::Unseen;
@@ -53,6 +56,9 @@ use edit::{Edit, Source};
 pub trait Journal {
     /// Logs `ops` as this site's next entry, and has `tree` show their result.
     fn append(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>);
+
+    /// Likewise, for a part of a draft whose rest follows at once.
+    fn append_part(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>);
 }
 
 /// What becomes of saves through the handles of a file that a call has removed or replaced.
@@ -73,6 +79,11 @@ impl Tree<'_> {
         call: &Call,
         journal: &mut dyn Journal,
     ) -> Result<Option<Item>, CallError> {
+        if let Call::Save(save) = call {
+            for (uid, rider) in &save.riders {
+                self.make_call(*uid, rider, LaterSaves::Dropped, journal)?;
+            }
+        }
         self.make_call(uid, call, LaterSaves::Dropped, journal)
     }
 

@@ -23,8 +23,8 @@ impl Tree<'_> {
         };
         let view = self.view();
         let members = dirs.into_iter().filter_map(|dir| view.directory(dir).ok()).flat_map(|dir| dir.members);
-        let faces = members.flat_map(|member| view.record(member).faces(member));
-        let removed: Vec<_> = faces.filter(|face| face.removed_by.is_some()).collect();
+        let if_removed = |id| view.decoded(id).shown().iter().find(|face| face.removed_by.is_some()).cloned();
+        let removed = Vec::from_iter(members.filter_map(if_removed));
         let mut edit = Edit::new(self, uid);
         for face in removed {
             let slot = edit.slot_of(&face);
@@ -286,6 +286,9 @@ impl Edit<'_, '_> {
                 let objects: Vec<ObjectId> = decode_row(Table::Vacancies, &row);
                 self.follows.extend(objects.into_iter().filter_map(|object| view.record(object).draft()));
             }
+        }
+        if as_directory {
+            self.follows.extend(view.revisions_in_drafts(self.by.uid, &self.follows, &thing.as_directory()));
         }
         self.unlinked.extend(thing.faces.iter().map(|face| face.ino));
         Ok(())

@@ -4,7 +4,7 @@
 //! that version comes back beside the newer one, though the program had seen its bytes. So the site notes those, and does
 //! to the version that comes back what the program did to the draft.
 
-use hawser_model::{Action, Body, Op, Passage, Place, Seen};
+use hawser_model::{Action, Added, Body, Op, Origin, Passage, Place, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
@@ -26,6 +26,13 @@ pub(super) struct Overtaken {
     is_refilled: bool,
     /// Where a call has last had those bytes, if that is another place.
     moved_to: Option<Place>,
+    /// The life that had made the draft.
+    #[serde(with = "Added::<6393>")]
+    life: Option<Origin>,
+    /// There has been another cold start, so this note may itself be from a backup. Only the versions of that `life`
+    /// are then sure to be older than the call.
+    #[serde(with = "Added::<6394>")]
+    is_in_doubt: bool,
 }
 
 impl View<'_> {
@@ -54,9 +61,9 @@ impl Edit<'_, '_> {
         let mut overtaken = noted.clone();
         for (id, _) in &self.records {
             let record = view.record(*id);
-            if !record.draft().and_then(|draft| view.draft(draft)).is_some_and(|draft| draft.is_in_doubt) {
+            let Some(draft) = record.draft().and_then(|id| view.draft(id)).filter(|it| it.is_in_doubt) else {
                 continue;
-            }
+            };
             for Face { seen, place, body, .. } in record.faces(*id) {
                 let stays = is.iter().any(|face| (&face.place, &face.body) == (&place, &body));
                 if !stays && body.bytes_apart().is_some() && view.branch_of(seen).is_none() {
@@ -66,6 +73,8 @@ impl Edit<'_, '_> {
                         uid: self.by.uid,
                         is_refilled: false,
                         moved_to: None,
+                        life: Some(draft.changed.origin),
+                        is_in_doubt: false,
                     });
                 }
             }
@@ -82,6 +91,13 @@ impl Edit<'_, '_> {
 }
 
 impl Tree<'_> {
+    /// For a cold start.
+    pub(super) fn doubt_overtaken(&mut self) {
+        let mut files = self.view().overtaken();
+        files.iter_mut().for_each(|file| file.is_in_doubt = true);
+        self.put_overtaken(&files);
+    }
+
     /// Call it once all of this site's own files that are going to come back are shown.
     pub(super) fn catch_up_overtaken(&mut self, journal: &mut dyn Journal) {
         let (due, later): (Vec<_>, Vec<_>) =
@@ -92,7 +108,7 @@ impl Tree<'_> {
 
     fn catch_up(
         &mut self,
-        Overtaken { place, body, uid, is_refilled, moved_to }: Overtaken,
+        Overtaken { place, body, uid, is_refilled, moved_to, life, is_in_doubt }: Overtaken,
         journal: &mut dyn Journal,
     ) {
         let view = self.view();
@@ -109,7 +125,8 @@ impl Tree<'_> {
                 face.place == place && face.seen.version.origin.site == view.site() && is_head(face)
             })
             .partition(|face| view.has_returned(face.seen));
-        let Some(old) = returned.into_iter().find(|face| face.body == body) else { return };
+        let is_older = |face: &Face| !is_in_doubt || life == Some(face.seen.version.origin);
+        let Some(old) = returned.into_iter().find(|face| face.body == body && is_older(face)) else { return };
         let has_twin_at = |to: &Place| {
             let mut faces =
                 view.tenants_at(to).into_iter().flat_map(|it| view.record(it.object).faces(it.object));

@@ -101,8 +101,9 @@ impl Tree<'_> {
         for removal in removals.into_iter().rev().take(MAX_PARTS) {
             let view = self.view();
             let Some(unseen) = view.record(removal.record).unseen else { continue };
-            let successor =
-                || view.successor_at_former_place(uid, unseen.face.seen).filter(|_| !moved_directory);
+            // A conflict copy has left its original's name too, but no editor has moved it aside.
+            let may_be_aside = !moved_directory && unseen.face.pinned_from.is_none();
+            let successor = || view.successor_at_former_place(uid, unseen.face.seen).filter(|_| may_be_aside);
             if let Some(file) = view.counterpart(uid, unseen.face.place.clone()).or_else(successor) {
                 self.add_copy(uid, *unseen, &file.leader().place, journal);
                 self.let_go_of_unseen(&[removal]);

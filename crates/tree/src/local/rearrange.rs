@@ -50,11 +50,17 @@ impl View<'_> {
     }
 
     /// What keeps people from `branch` if it is in `directory`.
-    fn protection(&self, branch: &Branch, directory: ObjectId) -> Barriers {
+    pub(super) fn protection(&self, branch: &Branch, directory: ObjectId) -> Barriers {
         match branch.head.body.is_directory() {
             true => self.barriers(directory).into_iter().chain(branch.attrs.barrier()).collect(),
             false => self.barriers_of_file(&branch.attrs, directory),
         }
+    }
+
+    /// What this state has for a branch of another, unless it has been deleted.
+    pub(super) fn same_branch(&self, object: ObjectId, other: &Branch) -> Option<Branch> {
+        let mut branches = self.living_branches([&object]).into_iter().map(|(_, branch)| branch);
+        branches.find(|it| first_version(object, it) == first_version(object, other))
     }
 
     pub(super) fn living_branches<'a>(
@@ -102,9 +108,7 @@ impl Arrangement {
         barriers: &Barriers,
         to: Place,
     ) -> Option<Vec<Op>> {
-        let mut branches = view.living_branches([&object]).into_iter().map(|(_, branch)| branch);
-        let theirs =
-            branches.find(|it| first_version(object, it) == first_version(object, ours) && it.place != to)?;
+        let theirs = view.same_branch(object, ours).filter(|it| it.place != to)?;
         view.object(to.parent)?;
         // The change that made it safe to move there may be among the entries that are gone.
         let (here, there) =

@@ -2,8 +2,9 @@
 //!
 //! The site [gives the name back](super::hold) to the last whole version. But the node may only have been paused, and its
 //! program then finishes the save. That replaces the version which it had set out to replace, and keeps any other as a copy.
+//! So does the same user's next try, though all that its node remembers is the version that it had begun.
 
-use hawser_model::{Attrs, Body, ObjectId};
+use hawser_model::{Attrs, Body, ObjectId, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::edit::{Edit, Inode};
@@ -11,7 +12,7 @@ use super::save::UNLINKED_SLOTS;
 use crate::shown::face::Face;
 use crate::storage::{Key, Table, load};
 use crate::view::Thing;
-use crate::{Ino, Save};
+use crate::{Ino, Save, View};
 
 #[derive(Serialize, Deserialize)]
 struct Interrupted {
@@ -21,7 +22,29 @@ struct Interrupted {
     replaced: Option<(ObjectId, Body, Attrs)>,
 }
 
+/// A version that was begun and never logged.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Undone {
+    begun: Seen,
+    by: u32,
+    /// What is shown in its place.
+    restored: Seen,
+}
+
+impl View<'_> {
+    /// Whether the user had `begun` to replace the version that has since been `restored`.
+    pub(super) fn was_undone(&self, by: u32, begun: Seen, restored: Seen) -> bool {
+        load(self.rows, Table::Unlinked, undone_key(begun)) == Some(Undone { begun, by, restored })
+    }
+}
+
 impl Edit<'_, '_> {
+    /// Notes that `restored` is shown again in place of a version that was only `begun`.
+    pub fn note_undone(&mut self, begun: &Face, restored: Seen) {
+        let undone = Undone { begun: begun.seen, by: begun.author.uid, restored };
+        self.tree.txn.put(Table::Unlinked, undone_key(begun.seen), &undone);
+    }
+
     /// Notes that the file `ino` has lost its name with its node. `whole` is the version that it was to replace.
     pub fn note_interrupted(&mut self, ino: Ino, whole: Option<&Face>) {
         let replaced = whole.map(|face| (face.seen.object, face.body.clone(), face.attrs.clone()));
@@ -81,4 +104,8 @@ impl Edit<'_, '_> {
 /// The row is soon of no use, so a bounded number will do.
 fn key_of(ino: Ino) -> Key {
     Key::new().number(2 * UNLINKED_SLOTS + ino.0 % UNLINKED_SLOTS)
+}
+
+fn undone_key(begun: Seen) -> Key {
+    Key::new().number(3 * UNLINKED_SLOTS + begun.version.serial % UNLINKED_SLOTS)
 }

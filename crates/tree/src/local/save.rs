@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::{Action, AttrChange, Attrs, Body, Name, ObjectId, Op, Passage, Place, Seen, SiteId, Time};
+use hawser_model::{
+    Action, AttrChange, Attrs, Body, MEMBER_XATTR, Name, ObjectId, Op, Passage, Place, Seen, SiteId, Time,
+};
 
 use super::edit::{Edit, Inode, Source};
 use super::namespace::require;
@@ -32,10 +34,15 @@ impl Edit<'_, '_> {
         if let Some(base) = save.built_on.filter(|_| save.manner != Manner::Rewrite) {
             self.source = Source::Patched(base);
         }
+        let passed_over =
+            save.in_place_of.map(|opened| self.slots_to_pass_over(opened, save.ino)).transpose()?;
         let ino = match self.tree.view().thing(save.ino) {
             Ok(file) => self.save_shown(&file, save)?,
             Err(_) => self.save_unshown(save)?,
         };
+        for slot in passed_over.into_iter().flatten() {
+            self.face(slot).ino = self.tree.header.next_ino();
+        }
         self.keep_new(ino, false);
         if save.manner != Manner::Append || save.built_on != Some(save.content) {
             self.note_save(ino, save.manner);
@@ -83,6 +90,7 @@ impl Edit<'_, '_> {
             let closed = Face { attrs: file.attrs(), ..file.leader().clone() };
             hold.last_close = LastClose::Overwritten(Box::new(self.tree.view().unseen(closed)));
         }
+        let claims = save.claim && !self.tree.view().has_only_left_companions(&file.leader().place);
         let stale = self.stale_basis(&slots, &inode, save.basis.map(|basis| basis.seen));
         if save.keeps_present {
             let dir = self.directory_of(file);
@@ -94,7 +102,7 @@ impl Edit<'_, '_> {
         self.saved = Some(save.ino);
         // The log that these commits came from is about to say that nobody need wait for it.
         self.urgent |= save.public.is_some();
-        for slot in slots.into_iter().filter(|_| save.claim && stale.is_none() && !save.keeps_present) {
+        for slot in slots.into_iter().filter(|_| claims && stale.is_none() && !save.keeps_present) {
             self.slot(slot).now.iter_mut().for_each(|face| face.claim = DRAFT);
         }
         Ok(save.ino)
@@ -234,7 +242,7 @@ impl Edit<'_, '_> {
         changes: &[AttrChange],
         atime: Option<Time>,
     ) -> Result<Ino, CallError> {
-        let thing = self.tree.view().thing(ino)?;
+        let mut thing = self.tree.view().thing(ino)?;
         require(changes.iter().all(AttrChange::is_valid), CallError::Invalid)?;
         let mut attrs = thing.attrs();
         let bytes_before = attrs.xattr_bytes();
@@ -248,10 +256,20 @@ impl Edit<'_, '_> {
         }
         let dir = self.directory_of(&thing);
         // A change of access could make it merge with another thing that wants its name.
-        let (view, changed) = (self.tree.view(), Face { attrs, ..thing.leader().clone() });
+        let (view, mut changed) = (self.tree.view(), thing.leader().clone());
+        changed.attrs.apply_all(changes);
         let mut others = view.things(&dir, &view.key(&changed.place.name)).into_iter();
         let merges = others.any(|other| other.ino() != thing.ino() && other.leader().merges_with(&changed));
         let merges = merges && ino != Ino::ROOT;
+        // To be shown as the owner of a group's folder gives no say over who may use another member's part of it.
+        let rights = |attrs: &Attrs| (attrs.access_hash(), attrs.xattrs.get(MEMBER_XATTR).cloned());
+        if thing.faces.len() > 1
+            && self.by.uid != 0
+            && rights(&thing.leader().attrs) != rights(&changed.attrs)
+        {
+            let owner = thing.leader().attrs.uid;
+            thing.faces.retain(|face| face.attrs.uid == owner);
+        }
         for slot in if merges { self.slots_to_move(&dir, &thing) } else { self.slots_of(&thing) } {
             self.slot(slot).keep_attrs_of_public_bytes();
             let (now, record) = (self.tree.now, self.record(slot));
@@ -394,7 +412,7 @@ impl View<'_> {
 
     /// How this site has been saving the file `ino`.
     pub fn last_saves(&self, ino: Ino) -> LastSaves {
-        let all = self.owner_of(ino).into_iter().flat_map(|id| self.record(id).last_saves);
+        let all = self.owner_of(ino).into_iter().flat_map(|id| self.decoded(id).last_saves.clone());
         all.filter(|(of, _)| *of == ino).map(|(_, saves)| saves).next().unwrap_or_default()
     }
 }

@@ -14,9 +14,22 @@ use crate::local::sketch::{Before, Sketch, Slot};
 use crate::shown::face::{DRAFT, Face};
 use crate::tree::refresh_arrivals;
 use crate::view::Thing;
-use crate::{Branch, DraftId, Note, Tree};
+use crate::{Branch, DraftId, Ino, Note, Tree};
+
+/// An entry's date is at most this many seconds before it was logged.
+pub const MAX_BACKDATING_S: i64 = 60;
+
+/// How many of the files that an object's bytes have gone on as are remembered, for its previews.
+const MAX_GONE_ON: usize = 16;
 
 impl Tree<'_> {
+    /// The date of an entry that is logged now, in seconds since 1970. A delete waits in case it is half of a save, and
+    /// is dated by its call.
+    pub fn entry_date(&self) -> i64 {
+        let now = self.now.parts().0;
+        self.backdated.map_or(now, |time| time.parts().0.clamp(now.saturating_sub(MAX_BACKDATING_S), now))
+    }
+
     /// Seals a draft that has been open for a while, unless it has joined another.
     ///
     /// Other sites' entries may have made conflict copies of its files meanwhile. Those are pinned,
@@ -52,7 +65,8 @@ impl Tree<'_> {
         let (mut ops, mut sealed) = (Vec::new(), Vec::new());
         let mut kept = Vec::new();
         for &object in &draft.objects {
-            let mut slots = self.view().record(object).sketch.expect("a draft's objects have sketches").slots;
+            let mut slots =
+                self.view().decoded(object).sketch.clone().expect("a draft's objects have sketches").slots;
             // A fork begins at its sibling's place, so it must come before any move of that sibling.
             slots.sort_by_key(|slot| !matches!(slot.before, Before::Unshown(_)));
             let slots: Vec<_> = slots.into_iter().map(|slot| self.describe(slot, &mut ops)).collect();
@@ -82,8 +96,12 @@ impl Tree<'_> {
                 &Draft { objects, timer, unsealed_since, is_stuck, is_in_doubt, was_open, behind, ..draft },
             );
         }
-        if !ops.is_empty() {
-            journal.append(self, uid, ops);
+        let slots = sealed.iter().flat_map(|(_, slots)| slots).map(|(slot, _)| slot);
+        self.backdated = draft.deleted_at;
+        self.log_by_user(uid, ops, slots, journal);
+        self.backdated = None;
+        if draft.is_in_doubt {
+            self.note_arrivals(&draft.objects);
         }
         let places = sealed
             .iter()
@@ -92,6 +110,31 @@ impl Tree<'_> {
         let listed = places.filter(|[was, is]| was != is).flatten().flatten().map(|it| it.parent).collect();
         sealed.into_iter().for_each(|(object, slots)| self.thaw(id, object, slots));
         self.repeat_dates(&listed, uid, journal);
+    }
+
+    /// Logs a draft's `ops` as `uid`'s entry, but another user's deletes as that user's. Who deleted a file decides how long
+    /// a full disk keeps it, and they could not always be [kept apart](Self::keep_removal_apart).
+    fn log_by_user<'s>(
+        &mut self,
+        uid: u32,
+        mut ops: Vec<Op>,
+        slots: impl Iterator<Item = &'s Slot>,
+        journal: &mut dyn Journal,
+    ) {
+        let deleted = slots.filter(|slot| slot.now.is_none() && !slot.absorbed);
+        let by_another =
+            |slot: &Slot| Some((slot.shown_before()?.seen, slot.remover.filter(|remover| *remover != uid)?));
+        let others = Vec::from_iter(deleted.filter_map(by_another));
+        let user_of = |op: &Op| others.iter().find(|(seen, _)| *seen == op.seen).map_or(uid, |(_, by)| *by);
+        let gate = self.gate;
+        self.gate = self.gate_for(&ops);
+        while let Some(user) = ops.first().map(user_of) {
+            match ops.iter().position(|op| user_of(op) != user) {
+                Some(end) => journal.append_part(self, user, ops.drain(..end).collect()),
+                None => journal.append(self, user, std::mem::take(&mut ops)),
+            }
+        }
+        self.gate = gate;
     }
 
     /// Adds the operations for one slot, and returns it with the face that they give it.
@@ -161,6 +204,20 @@ impl Tree<'_> {
                 if let Some(aside) = backups.iter().find(|it| !is_backup_of(&place.name, &it.name)) {
                     let (from, to) = (before.place.clone(), aside.leader().place.clone());
                     emit(before.seen, Action::SetAside { from, attrs: before.attrs.clone(), to });
+                }
+                // The backup of a slow save is in the log already. This changes nothing, and tells previews where the old bytes are.
+                for backup in
+                    backups.iter().map(|it| it.leader().seen).filter(|it| view.branch_of(*it).is_some())
+                {
+                    emit(backup, Action::Conceal(Default::default()));
+                }
+                // A pinned copy that has been moved away and back is no copy any more, and only a move says so.
+                let is_back = before.place == place && face.pinned_from.is_none();
+                if let Some(name) = before.pinned_from.clone().filter(|_| is_back) {
+                    let away = Place { name, ..place.clone() };
+                    for (from, to) in [(place.clone(), away.clone()), (away, place.clone())] {
+                        emit(before.seen, Action::Move { from, to, pin: false, passage: Passage::default() });
+                    }
                 }
                 // The move comes first, so that it takes along a newer version that has yet to land.
                 if before.place != place || before.removed_by != face.removed_by {
@@ -254,6 +311,16 @@ impl Tree<'_> {
             if let (Some(found), Some(face)) = (found, &sealed) {
                 record.land(found, face.ino);
             }
+            let left = slot
+                .shown_before()
+                .map(|it| it.ino)
+                .filter(|ino| sealed.as_ref().is_none_or(|it| it.ino != *ino));
+            let is_elsewhere = |ino: &Ino| self.view().owner_of(*ino).is_some_and(|owner| owner != id);
+            record.went_on_as.retain(|earlier| Some(*earlier) != left && is_elsewhere(earlier));
+            if let Some(ino) = left.filter(is_elsewhere) {
+                record.went_on_as.insert(0, ino);
+                record.went_on_as.truncate(MAX_GONE_ON);
+            }
             // A removed file's number may have gone to another, so it would be revived with a new one.
             let numbered = sealed.as_ref().map(|face| (face.seen.version, face.ino));
             let numbered =
@@ -271,7 +338,7 @@ impl Tree<'_> {
             }
             slot.vacancies.clear();
             slot.left.clear();
-            slot.former_id = None;
+            (slot.former_id, slot.remover) = (None, None);
             slot.in_favour_of.clear();
             sketch.slots.extend(slot.now.is_some().then_some(slot));
         }

@@ -47,6 +47,9 @@ pub(crate) struct Slot {
     pub in_favour_of: Vec<Seen>,
     /// For a new file whose id has been reissued, the one that it had in the life that last changed its draft.
     pub former_id: Option<ObjectId>,
+    /// The user whose call has last removed it.
+    #[serde(with = "hawser_model::Added::<3217>")]
+    pub remover: Option<u32>,
 }
 
 /// What the log knows of a slot.
@@ -174,6 +177,7 @@ impl Slot {
             backups: BTreeSet::new(),
             in_favour_of: Vec::new(),
             former_id: None,
+            remover: None,
         }
     }
 

@@ -146,6 +146,9 @@ impl Edit<'_, '_> {
             .all(|(slot, face)| self.slot(*slot).shown_before().map(|before| before.seen) == Some(face.seen));
         let file = &Vec::from_iter(file.iter().map(|(_, face)| face.clone()));
         let (site, view) = (self.by.site, self.tree.view());
+        if file.iter().any(|face| view.was_undone(self.by.uid, basis, face.seen)) {
+            return false;
+        }
         let is_unread = |Adopted { seen, serial }| {
             basis != seen && (basis.version.origin.site != site || basis.version.serial <= serial)
         };
@@ -158,6 +161,8 @@ impl Edit<'_, '_> {
                 || basis != seen && view.has_returned(seen)
                 || (view.record(seen.object).adopted.is_some_and(is_unread) || may_carry_on)
                     && !self.is_half_rewritten(face)
+                    // A program that fills an empty file through its handle overwrites nothing.
+                    && !(face.body == Body::File(Content::EMPTY) && inode.is_some_and(|it| it.ino == face.ino))
         });
         (foreign || is_sealed && self.is_rival(file, basis)) && !self.loses_nothing(file, basis, inode)
     }
@@ -185,7 +190,14 @@ impl Edit<'_, '_> {
         // never left its draft, and that was on no other side of a file that has only one.
         let is_foreign = basis.version.origin.site != self.by.site;
         let Some(object) = view.object(basis.object) else { return is_foreign };
-        let Some(read) = view.find(&object, basis) else { return is_foreign || object.has_forked() };
+        // Nor was another site's, if it is the one that this site has carried on.
+        let is_carried_on = || {
+            versions.iter().all(|seen| seen.object == basis.object)
+                && view.record(basis.object).adopted.is_some_and(|it| it.seen == basis)
+        };
+        let Some(read) = view.find(&object, basis) else {
+            return is_foreign && !is_carried_on() || object.has_forked();
+        };
         let same_object = || versions.iter().filter(|seen| seen.object == basis.object);
         let is_same_object = same_object().next().is_some();
         let mut versions = same_object().filter_map(|seen| view.find(&object, *seen));

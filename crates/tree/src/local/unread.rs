@@ -50,7 +50,7 @@ impl Edit<'_, '_> {
         };
         let mut unread = Vec::new();
         for (id, edited) in &self.records {
-            let record = self.tree.view().record(*id);
+            let record = self.tree.view().decoded(*id);
             let (before, after) = (record.faces(*id), edited.faces(*id));
             let gone = before.into_iter().filter(|was| !after.iter().any(|is| goes_on_as(was, is)));
             unread.extend(gone.map(|was| (was, record.adopted)));
@@ -83,6 +83,14 @@ impl Tree<'_> {
     pub fn forget_unread(&mut self, version: Seen) {
         if self.is_recorded(version) {
             self.txn.delete(Table::Meta, key_of(version));
+        }
+    }
+
+    /// Has a record follow its version to a new id.
+    pub(super) fn reissue_unread(&mut self, old: Seen, version: Seen) {
+        if let Some(record) = crate::storage::load(self.rows(), Table::Meta, key_of(old)) {
+            self.txn.delete(Table::Meta, key_of(old));
+            self.txn.put(Table::Meta, key_of(version), &Unread { version, ..record });
         }
     }
 

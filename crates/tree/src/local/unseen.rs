@@ -178,7 +178,7 @@ impl Tree<'_> {
                 let face = &unseen.face;
                 // A version that is renamed back from a backup's name may be this site's own file by then, and is still unseen.
                 let is_back = file.leader().body == face.body && file.leader().seen != face.seen;
-                if is_back && matches!(call, Call::Rename { .. }) {
+                if is_back && matches!(call, Call::Rename { .. }) && removal.by.node != NO_NODE {
                     continue;
                 }
                 // Somebody else's work is no save of this program's: it renumbers files, or drops the last backup for the next.

@@ -28,7 +28,7 @@ impl Companion {
     }
 
     /// Where it belongs, for a database at `place`.
-    pub(crate) fn place_beside(self, place: &Place) -> Option<Place> {
+    pub fn place_beside(self, place: &Place) -> Option<Place> {
         Some(Place { name: Name::new([place.name.as_bytes(), self.suffix()].concat()).ok()?, ..*place })
     }
 

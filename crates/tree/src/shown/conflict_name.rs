@@ -31,6 +31,8 @@ pub(crate) struct Label<'a> {
     pub line: VersionId,
     /// See [`is_among_git_references`].
     pub avoids_spaces: bool,
+    /// In place of [`TAG_FORMAT`].
+    pub tag_format: Option<u8>,
 }
 
 /// Whether a file is one of git's references, given the names of the directories above it, the nearest first.
@@ -45,7 +47,7 @@ pub(crate) fn derive(rules: NameRules, wanted: &Name, label: &Label, attempt: u3
     let (stem, extension) = split_extension(wanted);
 
     let mut source = codec::encode(&(label.line, attempt));
-    source[0] = TAG_FORMAT;
+    source[0] = label.tag_format.unwrap_or(TAG_FORMAT);
     let tag = digits(&source, TAG_DIGITS);
     let (marker, gap) = if label.avoids_spaces { (MARKERS[1], '_') } else { (MARKERS[0], ' ') };
     let label = format!("{}{gap}{}{gap}", label.site, label.time.date());
@@ -127,6 +129,7 @@ mod tests {
 
     fn copy_of(rules: NameRules, name: &str) -> Name {
         let label = Label {
+            tag_format: None,
             site: "Skarv",
             time: Time::from_parts(1_799_058_805, 0),
             line: ObjectId::ROOT.0,

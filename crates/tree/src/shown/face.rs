@@ -113,7 +113,7 @@ impl Face {
     /// Whether the two, wanting one place, show as one thing.
     pub fn merges_with(&self, other: &Self) -> bool {
         self.body == other.body
-            && self.attrs.same_access(&other.attrs)
+            && self.attrs.admits_the_same(&other.attrs)
             && self.attrs.xattrs.get(DEFAULT_ACL) == other.attrs.xattrs.get(DEFAULT_ACL)
             && (self.company(), self.kept) == (other.company(), other.kept)
     }

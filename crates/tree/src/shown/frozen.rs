@@ -13,8 +13,10 @@
 //! - a file that goes because one whose bytes are still on their way was moved over it. The name would be missing;
 //! - a file that goes because a version of it, whose bytes are still on their way, has become a backup. It is shown in
 //!   that one's stead, as if it had been moved;
+//! - a file that goes because another site has withdrawn its own side of a conflict, while the other side is on its way;
 //! - a file that is shown in a version which the fleet has forgotten, until a later one lands. That is the lot
-//!   of a site that is restored from an old backup.
+//!   of a site that is restored from an old backup;
+//! - a file that was deleted in favour of a [revision](super::revisions) whose bytes are still on their way.
 //!
 //! Local calls act on frozen faces as on any others. Like [deferring](crate::local), freezing is done
 //! at the end of a command, so a lock that meets no change costs one row.
@@ -26,6 +28,7 @@ use hawser_model::{Body, Content, Lamport, ObjectId, Place, Seen, VersionId};
 use hawser_rules::{Dismissal, Position};
 use serde::{Deserialize, Serialize};
 
+use crate::shown::backups::Birth;
 use crate::shown::face::Face;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
@@ -37,9 +40,6 @@ const FROZEN_ROW: &[u8] = b"f";
 
 /// Apart from the others, since a whole tree may have these, and no command can go through them.
 const FORGOTTEN_ROW: &[u8] = b"o";
-
-/// How many incoming files one command looks through for a backup that it has not brought itself.
-const MOST_SEARCHED: usize = 256;
 
 /// What frozen objects wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +59,7 @@ pub struct Frozen {
     pub object: ObjectId,
     /// The locked file that it waits for, which may be itself.
     pub lock: Option<Ino>,
-    /// Or else the file whose bytes it waits for: its database, what was moved over it, or its backup.
+    /// Or else the file whose bytes it waits for: its database, what was moved over it, its backup or its revision.
     pub awaited: Option<ObjectId>,
     /// The size of the versions that would be shown instead.
     pub bytes: u64,
@@ -76,7 +76,7 @@ impl Cause {
     }
 }
 
-fn wanted_by(event: &Event) -> Option<ObjectId> {
+pub(super) fn wanted_by(event: &Event) -> Option<ObjectId> {
     if let Event::Wants(id) = event { Some(*id) } else { None }
 }
 
@@ -142,6 +142,7 @@ impl Tree<'_> {
                 self.unfreeze(Cause::Incoming(file));
                 self.unfreeze(Cause::Forgotten(file));
             }
+            self.end_waits_for_revisions();
         }
         let mut changed = std::mem::take(&mut self.touched.files);
         // The locked files first, since the others are found by the names that those have.
@@ -153,26 +154,48 @@ impl Tree<'_> {
             });
         }
         let is_companion = |face: &Face| Companion::of(&face.place.name).is_some();
-        let mut frozen = Vec::new();
-        for (id, was) in &changed {
-            if !keeps_any && !was.iter().any(is_companion) && !was.is_empty() {
-                continue;
-            }
-            let (view, is) = (self.view(), self.view().record(*id).faces(*id));
+        let mut exposed = if keeps_any { Vec::from_iter(&changed) } else { self.without_the_plain(&changed) };
+        exposed.retain(|(_, was)| keeps_any || was.is_empty() || was.iter().any(is_companion));
+        let cause_of = |view: &View, &(&id, was): &(&ObjectId, &Vec<Face>)| {
+            let is = view.record(id).faces(id);
             let mut places: Vec<&Place> = was.iter().chain(&is).map(|face| &face.place).collect();
             places.dedup();
-            let cause = places.into_iter().find_map(|place| view.cause_at(place, &changed));
-            frozen.extend(cause.filter(|cause| self.freeze(*id, was, *cause)).map(|_| *id));
+            places.into_iter().find_map(|place| view.cause_at(place, &changed))
+        };
+        // Freezing one may give the next a cause, or take it away.
+        let unaffected = self.view().map(&exposed, cause_of).into_iter().take_while(Option::is_none).count();
+        let mut frozen = Vec::new();
+        for file @ (id, was) in &exposed[unaffected..] {
+            let cause = cause_of(&self.view(), file);
+            frozen.extend(cause.filter(|cause| self.freeze(**id, was, *cause)).map(|_| **id));
         }
         frozen.iter().for_each(|id| drop(changed.remove(id)));
         self.freeze_files_moved_over(&mut changed);
         self.freeze_files_backed_up(&mut changed);
-        let is_kept = |id: &ObjectId, was: &mut Vec<Face>| {
-            self.view().awaits_successor(*id, was) && self.freeze(*id, was, Cause::Forgotten(*id))
-        };
-        let forgotten = Vec::from_iter(changed.extract_if(.., is_kept).map(|(id, _)| id));
+        let withdrawn = self.view().map(&self.without_the_plain(&changed), |view, (id, was)| {
+            was.iter().any(|old| view.is_withdrawn_early(old)).then_some(**id)
+        });
+        for id in withdrawn.into_iter().flatten() {
+            if self.freeze(id, &changed[&id], Cause::Incoming(id)) {
+                changed.remove(&id);
+            }
+        }
+        let awaiting = self.view().map(&self.without_the_plain(&changed), |view, (id, was)| {
+            view.awaits_successor(**id, was).then_some(**id)
+        });
+        let mut forgotten = Vec::from_iter(awaiting.into_iter().flatten());
+        forgotten.retain(|id| self.freeze(*id, &changed[id], Cause::Forgotten(*id)));
+        forgotten.iter().for_each(|id| drop(changed.remove(id)));
         self.freeze_files_renamed_over_frozen(&mut changed, &forgotten);
+        self.keep_for_revisions(&mut changed);
         changed
+    }
+
+    pub(super) fn without_the_plain<'c>(
+        &self,
+        changed: &'c BTreeMap<ObjectId, Vec<Face>>,
+    ) -> Vec<(&'c ObjectId, &'c Vec<Face>)> {
+        changed.iter().filter(|(id, _)| !self.touched.plain.contains(id)).collect()
     }
 
     /// Keeps the files that were deleted by the entry that moved another to their name, if that shows nothing yet.
@@ -204,20 +227,22 @@ impl Tree<'_> {
     /// They take the backup's name if it is free, since the program's next save wants theirs. A conflict copy may stay one.
     fn freeze_files_backed_up(&mut self, changed: &mut BTreeMap<ObjectId, Vec<Face>>) {
         let view = self.view();
-        let mut gone = HashMap::new();
-        for (id, was) in changed.iter().filter(|(_, was)| !was.is_empty()) {
-            let is = view.record(*id).faces(*id);
+        let gone = view.map(&self.without_the_plain(changed), |view, &(&id, was)| {
+            let (is, mut gone) = (view.record(id).faces(id), Vec::new());
             for old in was.iter().filter(|old| !view.has_successor(old, &is)) {
                 let deleted = view.deleted_after(old.seen).into_iter().filter(|(_, body)| *body != old.body);
                 gone.extend(deleted.map(|(by, body)| ((by.lamport, by.by.site, body), old.clone())));
             }
-        }
+            gone
+        });
+        let mut gone: HashMap<_, _> = gone.into_iter().flatten().collect();
         let wanting = self.touched.events().filter(|_| !gone.is_empty()).filter_map(wanted_by);
         // The backup has come earlier if the delete takes effect only in a new order.
-        let earlier =
-            (!gone.is_empty()).then(|| view.scan_after(Table::Incoming, None)).into_iter().flatten();
-        let earlier = earlier.take(MOST_SEARCHED);
-        for backup in BTreeSet::from_iter(wanting.chain(earlier.map(|(id, _)| id))) {
+        let births = gone.keys().map(|(lamport, site, body)| Birth::new(*lamport, *site, body));
+        let earlier = births.flat_map(|birth| view.incoming_with(birth));
+        let incoming = Vec::from_iter(BTreeSet::from_iter(wanting.chain(earlier)));
+        let blank = view.map(&incoming, |view, &id| view.record(id).faces(id).is_empty().then_some(id));
+        for backup in blank.into_iter().flatten() {
             let record = self.view().record(backup);
             let made = self.view().old_version(Seen { object: backup, version: backup.0 });
             for Branch { head, place, .. } in record.incoming() {
@@ -290,6 +315,19 @@ impl Tree<'_> {
         true
     }
 
+    /// Has objects that are frozen, or awaited, be so under `new` ids.
+    pub(crate) fn rename_frozen(&mut self, new: impl Fn(ObjectId) -> ObjectId) {
+        for (cause, objects) in self.view().frozen_by_cause() {
+            self.txn.delete(Table::Locked, cause.key());
+            let cause = if let Cause::Incoming(id) = cause { Cause::Incoming(new(id)) } else { cause };
+            self.txn.put(
+                Table::Locked,
+                cause.key(),
+                &(cause, BTreeSet::from_iter(objects.into_iter().map(&new))),
+            );
+        }
+    }
+
     /// Shows `faces` until the locks on a file have ended.
     pub(crate) fn freeze_for_lock(&mut self, id: ObjectId, faces: Vec<Face>, lock: Ino) {
         self.freeze_as(id, faces, Cause::Lock(lock));
@@ -310,9 +348,12 @@ impl Tree<'_> {
             self.txn.delete(Table::Locked, cause.key());
             self.header.totals.frozen -= 1;
         }
-        for id in objects {
-            let mut record = self.view().record(id);
-            let Some(shown) = record.frozen.take() else { continue };
+        objects.into_iter().for_each(|id| self.show_as_logged(id));
+    }
+
+    pub(super) fn show_as_logged(&mut self, id: ObjectId) {
+        let mut record = self.view().record(id);
+        if let Some(shown) = record.frozen.take() {
             record.hold_back(shown);
             self.store(id, record);
         }
@@ -398,7 +439,7 @@ impl View<'_> {
     }
 
     /// Whether nothing has a place, and no program here may be about to refill it.
-    fn is_free(&self, place: &Place) -> bool {
+    pub(super) fn is_free(&self, place: &Place) -> bool {
         self.tenants_at(place).is_empty() && !self.awaits_refill(place)
     }
 

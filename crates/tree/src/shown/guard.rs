@@ -20,7 +20,7 @@
 use std::collections::BTreeMap;
 
 use hawser_model::{Action, Attrs, Barrier, Barriers, Kind, Lamport, ObjectId, Op, Passage, Place, Seen};
-use hawser_rules::{Branch, Version};
+use hawser_rules::{Branch, Object, Version};
 
 use crate::local::sketch::Slot;
 use crate::shown::face::Face;
@@ -61,6 +61,21 @@ impl View<'_> {
         lineage
     }
 
+    /// Whether a directory, or one above it other than the root, may be a barrier. Most are not, and this copies nothing.
+    fn may_be_private(&self, mut directory: ObjectId) -> bool {
+        let mut ascent = Ascent::default();
+        while directory != ObjectId::ROOT {
+            let record = self.decoded(directory);
+            match record.object.as_ref().filter(|_| record.ahead.is_none()).map(Object::trunk) {
+                Some(branch) if branch.attrs.barrier().is_none() => {
+                    directory = ascent.pass(branch.place.parent)
+                }
+                _ => return true,
+            }
+        }
+        false
+    }
+
     /// Whether a directory is `outer`, or beneath it.
     pub(crate) fn lies_in(&self, directory: ObjectId, outer: ObjectId) -> bool {
         self.lineage(directory).iter().any(|(above, _)| *above == outer)
@@ -68,6 +83,9 @@ impl View<'_> {
 
     /// The barriers that must be passed to reach what is in `directory`.
     pub(crate) fn barriers(&self, directory: ObjectId) -> Barriers {
+        if !self.may_be_private(directory) {
+            return Barriers::new();
+        }
         // Nothing can be moved out from under the root.
         Barrier::along(self.lineage(directory).iter().skip(1).map(|(_, branch)| branch.attrs.barrier()))
     }
@@ -80,7 +98,7 @@ impl View<'_> {
     }
 
     /// The attributes of a directory and of those above it, deleted or not.
-    pub(crate) fn attrs_above(&self, directory: ObjectId) -> impl Iterator<Item = Attrs> {
+    pub fn attrs_above(&self, directory: ObjectId) -> impl Iterator<Item = Attrs> {
         self.lineage(directory).into_iter().map(|(_, branch)| branch.attrs)
     }
 
@@ -161,7 +179,9 @@ impl View<'_> {
 
     /// The barriers behind which a version was deleted, saved over or confined, and which do not protect a file with `attrs` in `directory`.
     fn fallen_barriers(&self, version: &Version, attrs: &Attrs, directory: ObjectId) -> Barriers {
-        let barriers = &version.concealed_by | &version.confined_to;
+        // What is shown early is confined to the root too.
+        let confined_to = version.confined_to.iter().filter(|it| Some(**it) != self.root_barrier());
+        let barriers = Barriers::from_iter(version.concealed_by.iter().chain(confined_to).copied());
         if barriers.is_empty() { barriers } else { &barriers - &self.barriers_of_file(attrs, directory) }
     }
 
@@ -241,6 +261,9 @@ impl Tree<'_> {
 
     /// Guards a directory and those above it.
     pub(crate) fn guard_directory(&mut self, uid: u32, directory: ObjectId, journal: &mut dyn Journal) {
+        if !self.view().may_be_private(directory) {
+            return;
+        }
         let (mut above, mut ops) = (Vec::new(), Vec::new());
         for (id, branch) in self.view().lineage(directory).into_iter().skip(1) {
             let Branch { place, arrival, guarding, .. } = &branch;

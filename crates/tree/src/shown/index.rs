@@ -1,7 +1,9 @@
-//! The tables that are derived from records. They change only here, by the difference between a
-//! record's old and new state.
+//! The tables that are derived from records. They change only by the difference between a
+//! record's old and new state: here, or where [objects share rows](super::shared).
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::AtomicU64;
 
 use foldhash::{HashSet, HashSetExt};
 use hawser_model::{Kind, Name, ObjectId, Place};
@@ -11,9 +13,11 @@ use serde::{Deserialize, Serialize};
 use crate::local::{confined_key, stray_key};
 use crate::shown::depth::parent_of;
 use crate::shown::face::Face;
+use crate::shown::newcomers::Newcomer;
 use crate::shown::record::{Landed, Record};
+use crate::shown::shared::Refacing;
 use crate::storage::{Forked, Key, Table, load};
-use crate::{At, Digest, Event, Forsaken, Ino, Totals, Tree, View, shown::conflict_name};
+use crate::{At, Companion, Digest, Event, Forsaken, Ino, Totals, Tree, View, shown::conflict_name};
 
 /// One of the faces that want a place: enough to list it without reading its record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,31 +32,25 @@ pub(crate) struct Tenant {
 impl Tree<'_> {
     /// Writes a record, and all that follows from it.
     pub(crate) fn store(&mut self, id: ObjectId, record: Record) {
-        self.exchange(id, self.view().record(id), record);
+        self.exchange(id, &self.view().decoded(id), record);
     }
 
     /// Like [`Self::store`], for a caller that has just read the `old` record.
-    pub(crate) fn exchange(&mut self, id: ObjectId, old: Record, new: Record) {
-        // Showing or hiding something can show or hide a whole chain of removed directories above it.
-        let mut parents = self.store_one(id, old, new);
-        while let Some((parent, row)) = parents.pop() {
-            let record = self.view().record(parent);
-            // From the first name on, a scan would step over the tombstone of each that has been deleted.
-            let holds_anything = || {
-                let mut from_row = self.rows().scan(Table::Names, Key::of(parent).as_ref(), row.as_ref());
-                from_row.next().is_some() || self.view().holds_anything(parent)
-            };
-            if record.is_removed_directory() && record.occupied != holds_anything() {
-                let flipped = Record { occupied: !record.occupied, ..record.clone() };
-                parents.extend(self.store_one(parent, record, flipped));
-            }
+    pub(crate) fn exchange(&mut self, id: ObjectId, old: &Record, new: Record) {
+        if let Some(left) = self.leftovers.as_mut().filter(|_| !old.stands_alone() || !new.stands_alone()) {
+            return left.records.push((id, old.clone(), new));
+        }
+        let refacing = self.store_own(id, old, new);
+        match &mut self.leftovers {
+            Some(left) => left.refacings.extend(refacing),
+            None => self.store_shared(Vec::from_iter(refacing)),
         }
     }
 
-    /// Returns the directories whose listing changed, each with the row that did.
-    fn store_one(&mut self, id: ObjectId, old: Record, mut new: Record) -> Vec<(ObjectId, Key)> {
-        if old == new {
-            return Vec::new();
+    /// Writes the rows that are the object's own, and returns what is to be done to the [shared](super::shared) ones.
+    pub(super) fn store_own(&mut self, id: ObjectId, old: &Record, mut new: Record) -> Option<Refacing> {
+        if *old == new {
+            return None;
         }
         // A draft shows what it has, and the object is frozen anew when that is sealed.
         new.frozen = new.frozen.take().filter(|_| new.draft().is_none());
@@ -75,29 +73,32 @@ impl Tree<'_> {
         {
             self.note_other_time(id);
         }
-        self.index_inodes(id, &was, &is);
-        let parents = if id == ObjectId::ROOT { Vec::new() } else { self.index_names(id, &was, &is, &new) };
-        self.index_vacancies(id, &old, &new);
-        self.index_remains(id, &old, &new);
-        self.index_missing(id, &old, &new);
-        self.touched.awaited.exchange(&old, &new);
+        self.index_vacancies(id, old, &new);
+        self.index_remains(id, old, &new);
+        self.index_missing(id, old, &new);
+        self.index_backups(id, old, &mut new);
+        self.touched.awaited.exchange(old, &new);
+        self.touched.newcomers.extend(Newcomer::of(self.header.origin.site, id, old, &new));
+        self.touched.conflicts |= old.frozen.is_some() != new.frozen.is_some();
         self.touched.forsaken.extend(new.forsaken(id, &was));
 
-        let (old_share, new_share) = (share(id, &old, &gone), share(id, &new, &come));
+        let (old_share, new_share) = (share(id, old, &gone), share(id, &new, &come));
         self.header.totals.exchange(&old_share, &new_share);
         let noted = |faces: &[Face]| faces.iter().any(Face::is_noted);
         let seeks = |record: &Record| record.incoming().chain(record.missing()).next().is_some();
-        self.flag(Table::Incoming, &Key::of(id), seeks(&old), seeks(&new));
+        self.flag(Table::Incoming, &Key::of(id), seeks(old), seeks(&new));
         self.flag(Table::Unstored, &Key::of(id), old_share.unstored_files > 0, new_share.unstored_files > 0);
         self.flag(Table::Hiding, &Key::of(id), old_share.hiding > 0, new_share.hiding > 0);
         let is_missing = old.missing().chain(new.missing()).next().is_some();
         self.touched.conflicts |= noted(&was) || noted(&is) || is_missing;
         self.flag(Table::Noted, &Key::of(id), noted(&was), noted(&is));
         let confined = |record: &Record| record.confined().next().is_some();
-        self.flag(Table::Meta, &confined_key(id), confined(&old), confined(&new));
+        self.flag(Table::Meta, &confined_key(id), confined(old), confined(&new));
         self.flag(Table::Meta, &stray_key(id), old.has_stray(), new.has_stray());
         let doubted = |record: &Record| record.is_doubted(&self.view());
-        self.flag(Table::Doubted, &Key::of(id), doubted(&old), doubted(&new));
+        // The old record may have no row, if it is doubted only because this command has retired its author.
+        let is_doubted = doubted(&new);
+        self.flag(Table::Doubted, &Key::of(id), !is_doubted && doubted(old), is_doubted);
         let (wanted, stored) = (|branch: &Branch| branch.head.id, |branch: &Branch| branch.head.stored);
         let version = |landed: &Landed| landed.version;
         // An earlier version may land by another way than the one that is fetching it.
@@ -115,19 +116,35 @@ impl Tree<'_> {
         if new.incoming().any(|branch| !branch.former_places.is_empty()) {
             self.touched.moved_ahead.insert(id);
         }
+        self.touched.plain.remove(&id);
         if new.draft().is_some() {
             self.touched.files.remove(&id);
-        } else if was != is && !was.iter().chain(&is).any(Face::is_directory) {
-            self.touched.files.entry(id).or_insert_with(|| was.clone());
+        } else if was != is
+            && !was.iter().chain(&is).any(Face::is_directory)
+            && let Entry::Vacant(first_change) = self.touched.files.entry(id)
+        {
+            first_change.insert(was.clone());
+            let is_plain = |it: &Record| it.sketch.is_none() && it.frozen.is_none() && !it.has_forked();
+            if let [is] = &is[..]
+                && [old, &new].into_iter().all(is_plain)
+                && was.iter().all(|was| was.place == is.place)
+                && Companion::of(&is.place.name).is_none()
+            {
+                self.touched.plain.insert(id);
+            }
         }
 
         let is_needed = new.object.is_some()
             || new.sketch.is_some()
             || new.frozen.is_some()
             || new.unseen.is_some()
+            || new.ahead.is_some()
             || new.tentative;
         for branch in old.object.iter().filter(|_| !is_needed).flat_map(|object| &object.branches) {
             self.forget_unread(hawser_model::Seen { object: id, version: branch.head.id });
+        }
+        if old.object.is_some() && new.object.is_none() && !new.tentative {
+            self.forget_attr_edits(id);
         }
         let forked = Forked { before: old.has_forked(), after: new.has_forked() };
         self.txn.set_object_row(Table::Objects, id, is_needed.then_some(&new), forked);
@@ -135,79 +152,19 @@ impl Tree<'_> {
             self.count_height(id, &was, false);
             self.count_height(id, &is, true);
         }
-        parents
+        let refacing = (was != is).then(|| self.refacing(id, &was, &is, &new));
+        if new.draft().is_some() {
+            self.view().note_stored(id, new);
+        }
+        refacing
     }
 
-    fn flag(&mut self, table: Table, key: &Key, was: bool, is: bool) {
+    pub(super) fn flag(&mut self, table: Table, key: &Key, was: bool, is: bool) {
         match (was, is) {
             (false, true) => self.txn.put(table, key, &()),
-            (true, false) => self.txn.delete(table, key),
+            (true, false) => self.txn.retract(table, key.as_ref()),
             _ => {}
         }
-    }
-
-    fn index_inodes(&mut self, id: ObjectId, was: &[Face], is: &[Face]) {
-        let lacks = |faces: &[Face], face: &Face| faces.iter().all(|other| other.ino != face.ino);
-        for face in was.iter().filter(|face| lacks(is, face)) {
-            // A rename over another file hands the number to that object, which may be stored first.
-            let key = Key::new().number(face.ino.0);
-            if !self.txn.changes(Table::Inodes, key.as_ref()) || self.view().owner_of(face.ino) == Some(id) {
-                self.txn.delete(Table::Inodes, key);
-            }
-        }
-        for face in is.iter().filter(|face| lacks(was, face)) {
-            self.txn.put(Table::Inodes, Key::new().number(face.ino.0), &id);
-        }
-    }
-
-    fn index_names(
-        &mut self,
-        id: ObjectId,
-        was: &[Face],
-        is: &[Face],
-        record: &Record,
-    ) -> Vec<(ObjectId, Key)> {
-        let rules = self.header.names;
-        let key_of = |face: &Face| name_key(face.place.parent, &rules.key(face.place.name.as_bytes()));
-        let changed =
-            was.iter().filter(|face| !is.contains(face)).chain(is.iter().filter(|face| !was.contains(face)));
-        let rows: BTreeMap<Key, &Face> = changed.map(|face| (key_of(face), face)).collect();
-
-        if let [was] = was
-            && was.is_directory()
-            && is.iter().all(|is| is.place != was.place)
-        {
-            self.touched.depart(
-                rules.key(was.place.name.as_bytes()).into(),
-                id,
-                self.header.shared_places > 0,
-            );
-        }
-
-        let mut parents = Vec::new();
-        for (key, changed) in rows {
-            let old: Vec<Tenant> = load(&self.txn, Table::Names, &key).unwrap_or_default();
-            let mut new: Vec<Tenant> = old.iter().filter(|tenant| tenant.object != id).cloned().collect();
-            new.extend(is.iter().filter(|face| key_of(face) == key).map(|face| {
-                let name = &face.place.name;
-                let spelling = (*rules.key(name.as_bytes()) != *name.as_bytes()).then(|| name.clone());
-                Tenant { object: id, ino: face.ino, kind: face.body.kind(), spelling }
-            }));
-            new.sort_by_key(|tenant| tenant.ino);
-            self.touched.place(changed, old != new, old.len().max(new.len()) > 1);
-            if old == new {
-                continue;
-            }
-            let shared =
-                |row: &[Tenant]| row.iter().filter(|tenant| tenant.kind == Kind::Directory).count() > 1;
-            self.header.shared_places =
-                self.header.shared_places + u64::from(shared(&new)) - u64::from(shared(&old));
-            self.flag(Table::Contested, &key, old.len() > 1, new.len() > 1);
-            self.put_list(Table::Names, &key, &new);
-            self.note_listing(changed.place.parent, record);
-            parents.push((changed.place.parent, key));
-        }
-        parents
     }
 
     fn index_vacancies(&mut self, id: ObjectId, old: &Record, new: &Record) {
@@ -226,7 +183,7 @@ impl Tree<'_> {
         }
     }
 
-    fn put_list<T: Serialize>(&mut self, table: Table, key: &Key, list: &[T]) {
+    pub(crate) fn put_list<T: Serialize>(&mut self, table: Table, key: &Key, list: &[T]) {
         if list.is_empty() { self.txn.delete(table, key) } else { self.txn.put(table, key, &list) }
     }
 }
@@ -280,9 +237,15 @@ pub(crate) struct Touched {
     pub has_local_change: bool,
     /// Files that the log has changed, with the faces that they had.
     pub files: BTreeMap<ObjectId, Vec<Face>>,
+    /// Those of them that have only appeared, or got another version where they were, and have no fork and are no companion.
+    /// Nothing but a lock or a draft can make such a change wait.
+    pub plain: HashSet<ObjectId>,
     /// Files that it has changed which have been moved, and whose bytes are still on their way.
     pub moved_ahead: BTreeSet<ObjectId>,
     pub forsaken: Vec<Forsaken>,
+    pub newcomers: Vec<Newcomer>,
+    /// The two lists of drafts have none below these counts. Each entry would otherwise step over all that were sealed before it.
+    pub draft_floors: [AtomicU64; 2],
 }
 
 #[derive(Default)]
@@ -333,18 +296,28 @@ impl Touched {
         self.places.values().flat_map(BTreeMap::values).any(|change| !change.directories.is_empty())
     }
 
-    /// Adds what a [`crate::Part`] has touched, which is no place and no face.
+    /// Adds what a [part](crate::part) has touched, which is no place.
     pub fn absorb(&mut self, part: Self) {
-        debug_assert!(part.places.is_empty() && part.departed.is_empty() && part.files.is_empty());
+        debug_assert!(part.places.is_empty() && part.departed.is_empty());
+        for (id, was) in part.files {
+            match self.files.entry(id) {
+                Entry::Vacant(first_change) => {
+                    first_change.insert(was);
+                    self.plain.extend(part.plain.get(&id));
+                }
+                Entry::Occupied(_) => _ = self.plain.remove(&id),
+            }
+        }
         self.events.extend(part.events);
         self.moved_ahead.extend(part.moved_ahead);
         self.forsaken.extend(part.forsaken);
+        self.newcomers.extend(part.newcomers);
         self.conflicts |= part.conflicts;
         self.awaited.absorb(part.awaited);
     }
 
     /// If all members of a merged directory leave at once, no place shows afterwards that they parted.
-    fn depart(&mut self, name: Vec<u8>, directory: ObjectId, any_merged: bool) {
+    pub fn depart(&mut self, name: Vec<u8>, directory: ObjectId, any_merged: bool) {
         if self.departed.get(&name).is_some_and(|other| *other != directory) {
             self.add(Event::Reshuffled);
         } else if any_merged {
@@ -352,13 +325,19 @@ impl Touched {
         }
     }
 
-    fn place(&mut self, face: &Face, tenants_changed: bool, contested: bool) {
-        let Place { parent, name } = face.place.clone();
+    pub fn place(
+        &mut self,
+        place: Place,
+        directory: Option<ObjectId>,
+        tenants_changed: bool,
+        contested: bool,
+    ) {
+        let Place { parent, name } = place;
         let change = self.places.entry(parent).or_default().entry(name).or_default();
         change.tenants_changed |= tenants_changed;
         change.contested |= contested;
         self.conflicts |= contested;
-        change.directories.extend(face.is_directory().then_some(face.seen.object));
+        change.directories.extend(directory);
     }
 
     /// Also says whether the open conflicts may have changed.
@@ -367,39 +346,45 @@ impl Touched {
         let may_move_records =
             self.has_changed_directories() && view.scan_after(Table::Doubted, None).next().is_some();
         let (mut events, mut conflicts) = (self.events, self.conflicts || may_move_records);
-        for (parent, names) in self.places {
-            if view.header.shared_places == 0 && names.iter().all(|(name, change)| change.is_idle(view, name))
-            {
-                continue;
-            }
-            let Some(dir) = view.directory_of(parent) else { continue };
-            conflicts |= dir.is_merged();
-            for (name, change) in names {
-                let key = view.key(&name);
-                let tenants = if change.contested || dir.is_merged() {
-                    view.tenants(&dir.members, &key)
-                } else {
-                    Vec::new()
-                };
-                if change.contested || dir.is_merged() || conflict_name::parse(&key).is_some() {
-                    events.push(Event::Listing(dir.ino));
-                    events.extend(tenants.iter().map(|tenant| Event::Inode(tenant.ino)));
-                }
-                let mut directories = change.directories;
-                if !directories.is_empty() {
-                    directories
-                        .extend(tenants.iter().filter(|t| t.kind == Kind::Directory).map(|t| t.object));
-                    events.extend(
-                        directories.iter().any(|other| *other != directories[0]).then_some(Event::Reshuffled),
-                    );
-                }
-                events.extend(
-                    change.tenants_changed.then_some(Event::Name(At { dir: dir.ino, name: name.clone() })),
-                );
-            }
+        let places = Vec::from_iter(self.places);
+        for (more, is_merged) in
+            view.map(&places, |view, (parent, names)| events_in(view, *parent, names)).into_iter().flatten()
+        {
+            events.extend(more);
+            conflicts |= is_merged;
         }
         let mut seen = HashSet::with_capacity(events.len());
         events.retain(|event| seen.insert(event.clone()));
         (events, conflicts)
     }
+}
+
+/// The events for the changed `names` of one directory, and whether that is a merged one.
+fn events_in(
+    view: &View,
+    parent: ObjectId,
+    names: &BTreeMap<Name, PlaceChange>,
+) -> Option<(Vec<Event>, bool)> {
+    if view.header.shared_places == 0 && names.iter().all(|(name, change)| change.is_idle(view, name)) {
+        return None;
+    }
+    let (dir, mut events) = (view.directory_of(parent)?, Vec::new());
+    for (name, change) in names {
+        let key = view.key(name);
+        let tenants =
+            if change.contested || dir.is_merged() { view.tenants(&dir.members, &key) } else { Vec::new() };
+        if change.contested || dir.is_merged() || conflict_name::parse(&key).is_some() {
+            events.push(Event::Listing(dir.ino));
+            events.extend(tenants.iter().map(|tenant| Event::Inode(tenant.ino)));
+        }
+        let mut directories = change.directories.clone();
+        if !directories.is_empty() {
+            directories.extend(tenants.iter().filter(|t| t.kind == Kind::Directory).map(|t| t.object));
+            events.extend(
+                directories.iter().any(|other| *other != directories[0]).then_some(Event::Reshuffled),
+            );
+        }
+        events.extend(change.tenants_changed.then_some(Event::Name(At { dir: dir.ino, name: name.clone() })));
+    }
+    Some((events, dir.is_merged()))
 }

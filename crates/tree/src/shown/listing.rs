@@ -32,6 +32,22 @@ impl View<'_> {
         load(self.rows, Table::Listed, Key::of(directory))
     }
 
+    /// A directory's row after names have come or gone, each by its object's [`last_naming`].
+    pub(crate) fn listing_after(
+        &self,
+        directory: ObjectId,
+        named_by: &[Option<(Lamport, SiteId)>],
+        now: Time,
+    ) -> Listing {
+        let old = self.listing(directory);
+        let dated_by = old.and_then(|old| old.dated_by);
+        let came_before = |named: &Option<(Lamport, SiteId)>| {
+            named.zip(dated_by).is_some_and(|(named, dated)| named.1 == dated.1 && named.0 <= dated.0)
+        };
+        let is_dated = old.is_some_and(|old| old.is_dated) && named_by.iter().all(came_before);
+        Listing { changed: now, is_dated, dated_by }
+    }
+
     /// The timestamp of the entry that last gave a directory its time, if this site knows it.
     pub fn dated_at(&self, directory: ObjectId) -> Option<Lamport> {
         Some(self.listing(directory)?.dated_by?.0)
@@ -54,9 +70,7 @@ impl Tree<'_> {
                     self.set_date(id, dated_by);
                     continue;
                 }
-                Action::SetAttrs(changes) => changes,
-                Action::SetAccess(access) => &access.changes,
-                _ => continue,
+                other => super::edited_attrs::attr_changes(other),
             };
             if sets_time(changes) && self.view().listing(id).is_some() {
                 self.set_date(id, dated_by);
@@ -98,21 +112,10 @@ impl Tree<'_> {
             self.set_date(directory, old.dated_by);
         }
     }
-
-    /// Notes that a name has come or gone, by which its object has come to have `record`.
-    pub(crate) fn note_listing(&mut self, directory: ObjectId, record: &Record) {
-        let old = self.view().listing(directory);
-        let dated_by = old.and_then(|old| old.dated_by);
-        let is_dated = old.is_some_and(|old| old.is_dated)
-            && last_naming(record)
-                .zip(dated_by)
-                .is_some_and(|(named, dated)| named.1 == dated.1 && named.0 <= dated.0);
-        self.txn.put(Table::Listed, Key::of(directory), &Listing { changed: self.now, is_dated, dated_by });
-    }
 }
 
 /// The last entry that made, moved or removed an object, unless a draft has it.
-fn last_naming(record: &Record) -> Option<(Lamport, SiteId)> {
+pub(crate) fn last_naming(record: &Record) -> Option<(Lamport, SiteId)> {
     let branches = &record.object.as_ref().filter(|_| record.draft().is_none())?.branches;
     let removals = branches.iter().filter_map(|it| it.removal()).map(|it| (it.lamport, it.by.site));
     branches.iter().map(|it| (it.arrival.lamport, it.arrival.by.site)).chain(removals).max()

@@ -25,7 +25,8 @@ impl View<'_> {
     pub fn doubted(&self) -> impl Iterator<Item = (Seen, Content)> {
         self.scan_after(Table::Doubted, None).flat_map(|(object, _)| {
             let record = self.record(object);
-            let due = record.incoming().filter(|branch| self.word_on(branch).is_some());
+            let is_early = |branch: &Branch| self.is_early(Seen { object, version: branch.head.id });
+            let due = record.incoming().filter(|branch| self.word_on(branch).is_some() && !is_early(branch));
             let head = |branch: &Branch| {
                 Some((Seen { object, version: branch.head.id }, branch.head.body.bytes_apart()?))
             };
@@ -201,6 +202,15 @@ impl Record {
 
     /// The version of a branch that is here, if the primary has neither that nor a later one, and is asking for it.
     pub(crate) fn to_offer(&self, branch: &Branch) -> Option<(VersionId, Content)> {
+        let is_sound = |version| self.landed.iter().all(|it| it.version != version || !it.is_disowned);
+        let is_logged = |version| {
+            let has = |it: &hawser_rules::Object| it.branches.iter().any(|it| it.head.id == version);
+            self.ahead.as_ref().is_none_or(|ahead| ahead.logged.as_ref().is_some_and(has))
+        };
+        self.newer_than_stored(branch).filter(|(version, _)| is_sound(*version) && is_logged(*version))
+    }
+
+    fn newer_than_stored(&self, branch: &Branch) -> Option<(VersionId, Content)> {
         if self.head_is_here(branch) {
             return Some((branch.head.id, branch.head.body.bytes_apart()?)).filter(|_| !branch.head.stored);
         }
@@ -209,12 +219,12 @@ impl Record {
         is_news.then_some((here.id, here.body.bytes_apart()?))
     }
 
-    /// What is here of a branch. One that was deleted before the lost save revived it does not count.
+    /// What is here of a branch. One that was deleted, before the lost save revived it or with another fork, does not count.
     fn stand_in(&self, branch: &Branch) -> Option<OldVersion> {
-        let branches = &self.object.as_ref()?.branches;
+        let object = self.object.as_ref()?;
         let mut here = self.landed_versions().map(|(found, _)| found);
-        let found = here.find(|found| branches[found.branch].head.id == branch.head.id)?;
-        branch.dismissed.is_none_or(|dismissal| dismissal.depth < found.version.depth).then_some(found)
+        let found = here.find(|found| object.branches[found.branch].head.id == branch.head.id)?;
+        (!object.is_dismissed(found.position())).then_some(found)
     }
 }
 
@@ -247,6 +257,20 @@ impl Tree<'_> {
         earlier.and_then(|earlier| self.land(earlier));
         let view = self.view();
         if view.is_primary() { view.missing_of(seen.object, &view.record(seen.object)) } else { Vec::new() }
+    }
+
+    /// For a primary that shows a damaged version. Returns the operations that take back its word that it holds it, and
+    /// offer `earlier` instead. It is then like any site that shows what the primary lacks, until the version lands again.
+    pub fn disown(&mut self, seen: Seen, earlier: Option<Seen>) -> Vec<Op> {
+        let (view, mut record) = (self.view(), self.view().record(seen.object));
+        let landed = record.landed.iter_mut().find(|landed| landed.version == seen.version);
+        let Some(landed) = landed.filter(|_| view.is_primary() && view.is_stored(seen)) else {
+            return Vec::new();
+        };
+        landed.is_disowned = true;
+        self.store(seen.object, record);
+        let offer = earlier.map(|seen| Op { seen, action: Action::Stored });
+        [Op { seen, action: Action::Missing }].into_iter().chain(offer).collect()
     }
 
     /// If `call` dismisses the record of missing versions, tells all sites. They go on asking for the bytes.

@@ -3,12 +3,13 @@
 //! A version is shown if its bytes are here, nobody has deleted it, and the same cannot be said of
 //! a version made from it. So a site goes on showing what it had until newer bytes have landed.
 
-use hawser_model::{Body, Content, ObjectId, Passage, Place, Seen, Time, VersionId};
+use hawser_model::{Added, Body, Content, ObjectId, Passage, Place, Seen, Time, VersionId};
 use hawser_rules::{Branch, Object, OldVersion, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::local::sketch::{Sketch, Slot};
 use crate::local::{Stray, Unseen};
+use crate::shown::backups::Birth;
 use crate::shown::choice::Choice;
 use crate::shown::face::{DRAFT, Face};
 use crate::{DraftId, Ino, LastSaves};
@@ -44,6 +45,15 @@ pub(crate) struct Record {
     pub moved_from: Vec<(u32, Place)>,
     pub ctime: Time,
     pub atime: Option<Time>,
+    /// Of those versions that [may be backups](crate::shown::backups), until it is shown.
+    #[serde(with = "Added::<2917>")]
+    pub births: Vec<Birth>,
+    /// If `object` has more than the log does: see [`crate::ahead`].
+    #[serde(with = "Added::<5283>")]
+    pub ahead: Option<Box<crate::ahead::Ahead>>,
+    /// The last few inodes that renames at this site have taken from it to other objects, with its bytes.
+    #[serde(with = "Added::<5291>")]
+    pub went_on_as: Vec<Ino>,
 }
 
 /// What tells the temporary file of a save from a document.
@@ -71,6 +81,9 @@ pub(crate) struct Landed {
     pub ino: Ino,
     /// A copy of the version once it is no longer a head, so that showing it needs no other row.
     pub superseded: Option<OldVersion>,
+    /// Part of it is damaged, so it is shown and not vouched for, until it lands again.
+    #[serde(with = "Added::<5281>")]
+    pub is_disowned: bool,
 }
 
 impl Record {
@@ -125,6 +138,7 @@ impl Record {
 
     /// Notes that a version's bytes are here.
     pub fn land(&mut self, found: OldVersion, ino: Ino) {
+        self.landed.iter_mut().for_each(|landed| landed.is_disowned &= landed.version != found.version.id);
         let Some(object) = self.object.as_ref().filter(|_| !self.has_reached(found.position())) else {
             return;
         };
@@ -134,7 +148,16 @@ impl Record {
         });
         let version = found.version.id;
         let superseded = (object.branches[found.branch].head.id != version).then_some(found);
-        self.landed.push(Landed { version, ino, superseded });
+        self.landed.push(Landed { version, ino, superseded, is_disowned: false });
+    }
+
+    /// Forgets those of the landed versions from which another has turned out to be made.
+    pub fn drop_overtaken(&mut self) {
+        if self.landed.len() > 1 {
+            let versions = Vec::from_iter(self.landed_versions());
+            self.landed.clear();
+            versions.into_iter().for_each(|(found, ino)| self.land(found, ino));
+        }
     }
 
     /// Branches that have not been deleted.
@@ -268,7 +291,9 @@ impl Record {
             || bases.any(|base| self.living().all(|branch| branch.head.id != base))
             || frozen.len() != sealed.len()
             || !sealed.iter().all(|face| {
-                frozen.iter().any(|old| old.seen == face.seen && old.looks_like(face) && old.ranks_like(face))
+                // A previewed version, and so its copy, goes by the site that handed it over until its entry comes.
+                let is_it = |old: &Face| (old.seen, old.author.site) == (face.seen, face.author.site);
+                frozen.iter().any(|old| is_it(old) && old.looks_like(face) && old.ranks_like(face))
             })
     }
 }

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::shown::index::name_key;
 use crate::shown::record::Record;
-use crate::storage::{Key, Table, decode_row};
+use crate::storage::{Key, Remembered, Table, decode_row, side_by_side};
 use crate::view::{Directory, Thing};
-use crate::{Event, Ino, Tree, View};
+use crate::{Event, Ino, Tree, View, part_size};
 
 /// This begins the rows of `Table::Meta` that hold the walks, by a hash of their members.
 const ROW: &[u8] = b"walk";
@@ -50,22 +50,32 @@ impl Tree<'_> {
         let places = BTreeSet::from_iter(self.touched.places_with_rivals(&after, any_merged));
         let (mut renamed, mut was_merged, mut is_merged) =
             (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-        for (parent, key) in places {
-            let [were, are] = [&before, &after].map(|view| view.rivals(parent, &key));
+        let (places, states) = (Vec::from_iter(places), [before, after].map(|view| (view.rows, view.header)));
+        let compare = |[before, after]: &[View; 2], (parent, key): &(ObjectId, Vec<u8>)| {
+            let mut renamed = Vec::new();
+            let [were, are] = [before, after].map(|view| view.rivals(*parent, key));
             let [old_names, new_names] = [&were, &are].map(|things| names_of(things));
             for face in were.iter().chain(&are).flat_map(|thing| &thing.faces) {
                 let name = |view: &View, known: &BTreeMap<Ino, Name>| {
                     known.get(&face.ino).cloned().or_else(|| Some(view.thing(face.ino).ok()?.name))
                 };
-                if name(&before, &old_names)
-                    .zip(name(&after, &new_names))
-                    .is_some_and(|(old, new)| old != new)
+                if name(before, &old_names).zip(name(after, &new_names)).is_some_and(|(old, new)| old != new)
                 {
                     renamed.extend(after.owner_of(face.ino));
                 }
             }
-            was_merged.extend(merged_directories(&were));
-            is_merged.extend(merged_directories(&are));
+            (renamed, [were, are].map(|things| Vec::from_iter(merged_directories(&things))))
+        };
+        let compared =
+            side_by_side(&self.txn, &Vec::from_iter(places.chunks(part_size(places.len()))), |places| {
+                let states = states.map(|(rows, header)| (Remembered::new(rows), header));
+                let views = states.each_ref().map(|(rows, header)| View::with_header(rows, *header));
+                Vec::from_iter(places.iter().map(|place| compare(&views, place)))
+            });
+        for (objects, [were, are]) in compared.into_iter().flatten() {
+            renamed.extend(objects);
+            was_merged.extend(were);
+            is_merged.extend(are);
         }
         renamed.into_iter().for_each(|id| self.date(id));
         if was_merged != is_merged {

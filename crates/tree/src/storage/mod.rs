@@ -1,16 +1,15 @@
 //! The narrow interface through which all of a site's metadata is read and written.
 //!
-//! It has no errors. Every node must compute the same rows from the same commands, so a node that
+//! It has no errors. Every node of a site must have the same rows, so a node that
 //! cannot read one has nothing safe to do but stop, and be repaired from its neighbours.
 
 mod key;
 mod memory;
 mod parts;
-mod reads;
 mod remembered;
 mod txn;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hawser_model::codec;
 use serde::de::DeserializeOwned;
@@ -19,7 +18,6 @@ pub use key::Key;
 pub use memory::MemoryRows;
 pub use parts::{Forked, load_object_row};
 pub(crate) use parts::{decode_object_row, object_row_bytes};
-pub use reads::Reads;
 pub use remembered::Remembered;
 pub use txn::{Changed, Changes, Txn};
 
@@ -97,7 +95,7 @@ pub enum Table {
     StagedLog = 33,
     /// (Content, version) → a version in `Staged` that has these bytes.
     StagedBytes = 34,
-    /// The inodes that are locked, and the objects that are frozen.
+    /// The inodes that are locked, the objects that are frozen, and the backups that some may come to wait for.
     Locked = 35,
     /// Bucket of objects → the commit chain at the last commit that touched one of them.
     Stamps = 36,
@@ -105,11 +103,15 @@ pub enum Table {
     StagedStamps = 37,
     /// (Object, hash) → a large value that has been taken out of its row in `Objects` or `Bases`.
     Parts = 38,
+    /// (Origin, timestamp, index) → what undoes that operation on attributes.
+    Former = 39,
+    /// Object → the entry that last changed each of its attributes.
+    EditedAttrs = 40,
 }
 
 impl Table {
     /// Every table, in the order of their numbers.
-    pub const ALL: [Self; 39] = {
+    pub const ALL: [Self; 41] = {
         use Table::*;
         [
             Meta,
@@ -151,6 +153,8 @@ impl Table {
             Stamps,
             StagedStamps,
             Parts,
+            Former,
+            EditedAttrs,
         ]
     };
 }
@@ -168,12 +172,6 @@ pub trait Rows: Sync {
         self.get(table, key).map(Arc::from)
     }
 
-    /// Says that these rows will be wanted soon. Only [`Remembered`] acts on it.
-    fn expect(&self, _keys: Vec<(Table, Key)>) {}
-
-    /// Has other threads start on `reads`, if these rows have any to spare.
-    fn begin(&self, _reads: &Arc<Reads>) {}
-
     /// Does `job` once for each number below `count`: in any order, and side by side if there are threads to spare.
     fn share_out(&self, count: usize, job: &(dyn Fn(usize) + Sync)) {
         (0..count).for_each(job);
@@ -182,6 +180,20 @@ pub trait Rows: Sync {
     /// Lazily, the rows whose keys start with `prefix` and are not less than `from`.
     /// `from` itself starts with `prefix`.
     fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_>;
+}
+
+/// What `job` makes of each of `items`, in order. They are worked on side by side if `rows` have threads to spare.
+pub fn side_by_side<T: Sync, U: Send + Sync>(
+    rows: &dyn Rows,
+    items: &[T],
+    job: impl Fn(&T) -> U + Sync,
+) -> Vec<U> {
+    if items.len() <= 1 {
+        return items.iter().map(job).collect();
+    }
+    let results = Vec::from_iter(items.iter().map(|_| OnceLock::new()));
+    rows.share_out(items.len(), &|index| _ = results[index].set(job(&items[index])));
+    results.into_iter().map(|result| result.into_inner().expect("every job has been run")).collect()
 }
 
 /// Reads and decodes one row.

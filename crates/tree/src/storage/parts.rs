@@ -3,7 +3,8 @@
 //! Once it has forked, its [large values](hawser_model::bulky) are in `Table::Parts`, and are written only when they
 //! change. Such a row begins with a list of them, and a part lasts for as long as some row of its object lists it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use hawser_model::bulky::{self, PartId};
 use hawser_model::{ObjectId, codec};
@@ -14,6 +15,13 @@ use super::{Key, Rows, Table, Txn, decode_row};
 
 /// The tables that have such rows.
 const OWNERS: [Table; 2] = [Table::Objects, Table::Bases];
+
+/// A shorter part costs little to copy.
+const SHARED_FROM_BYTES: usize = 16 << 10;
+const MOST_SHARED: usize = 128;
+
+/// The long parts that were last read, oldest first. A part's key has its hash, so none can be stale.
+static SHARED: Mutex<VecDeque<(Key, Arc<[u8]>)>> = Mutex::new(VecDeque::new());
 
 /// Each part with its length. `None` for a row that has not been split.
 type List = Option<Vec<(PartId, usize)>>;
@@ -40,9 +48,26 @@ pub(crate) fn decode_object_row<T: DeserializeOwned>(
     row: &[u8],
 ) -> T {
     let (Some(list), rest) = take_list(table, row) else { return decode_row::<(List, T)>(table, row).1 };
-    let part = |(part, _)| Some((part, rows.get_shared(Table::Parts, part_key(id, &part).as_ref())?));
+    let part = |(part, length)| Some((part, read_part(rows, part_key(id, &part), length)?));
     bulky::join(rest, list.into_iter().filter_map(part).collect())
         .unwrap_or_else(|error| panic!("a row of {table:?} cannot be read: {error}"))
+}
+
+fn read_part(rows: &dyn Rows, key: Key, length: usize) -> Option<Arc<[u8]>> {
+    if length < SHARED_FROM_BYTES {
+        return rows.get_shared(Table::Parts, key.as_ref());
+    }
+    let lock = || SHARED.lock().unwrap_or_else(PoisonError::into_inner);
+    if let Some((_, bytes)) = lock().iter().find(|(known, _)| *known == key) {
+        return Some(bytes.clone());
+    }
+    let bytes = rows.get_shared(Table::Parts, key.as_ref())?;
+    let mut shared = lock();
+    if shared.len() == MOST_SHARED {
+        shared.pop_front();
+    }
+    shared.push_back((key, bytes.clone()));
+    Some(bytes)
 }
 
 /// The length of an object's row, with its parts.

@@ -7,6 +7,7 @@ mod names;
 mod past;
 mod progress;
 mod relatives;
+pub(crate) mod wards;
 
 use std::cell::{OnceCell, RefCell};
 
@@ -24,10 +25,10 @@ use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
 use crate::shown::index::{Tenant, name_key};
 use crate::shown::record::Record;
 use crate::storage::{
-    Key, Rows, Table, decode_object_row, decode_row, load, load_object_row, object_row_bytes,
+    Key, Remembered, Rows, Table, decode_object_row, decode_row, load, object_row_bytes, side_by_side,
 };
 use crate::tree::member_key;
-use crate::{Ascent, At, Call, CallError, Ino, Totals};
+use crate::{Ascent, At, Call, CallError, Ino, Totals, part_size};
 
 /// The tree as this site shows it, in one consistent state.
 pub struct View<'a> {
@@ -99,6 +100,20 @@ impl<'a> View<'a> {
         Self { rows, header, genesis: OnceCell::new(), merged: RefCell::default() }
     }
 
+    /// What `look` finds for each of `items`, in order. Many are shared out among threads.
+    pub fn map<T: Sync, U: Send + Sync>(&self, items: &[T], look: impl Fn(&View, &T) -> U + Sync) -> Vec<U> {
+        let (rows, header, size) = (self.rows, self.header, part_size(items.len()));
+        if items.len() <= size {
+            return items.iter().map(|item| look(self, item)).collect();
+        }
+        let found = side_by_side(rows, &Vec::from_iter(items.chunks(size)), |items| {
+            let rows = Remembered::new(rows);
+            let view = View::with_header(&rows, header);
+            Vec::from_iter(items.iter().map(|item| look(&view, item)))
+        });
+        found.into_iter().flatten().collect()
+    }
+
     /// What a name in a directory stands for.
     pub fn lookup(&self, dir: Ino, name: &Name) -> Result<Item, CallError> {
         let thing = self.thing_named(&self.directory(dir)?, name).ok_or(CallError::NotFound)?;
@@ -149,6 +164,12 @@ impl<'a> View<'a> {
         Ok(Page { names, next })
     }
 
+    /// All the names of a directory. Anything else has none.
+    pub fn list_all(&self, dir: Ino) -> impl Iterator<Item = Listed> {
+        let page = move |after: Option<&Cursor>| self.list(dir, after, 1024).ok();
+        std::iter::successors(page(None), move |last| page(Some(last.next.as_ref()?))).flat_map(|it| it.names)
+    }
+
     /// The directory that something is in, and its name there.
     pub fn locate(&self, ino: Ino) -> Option<At> {
         let thing = self.thing(ino).ok().filter(|_| ino != Ino::ROOT)?;
@@ -167,7 +188,7 @@ impl<'a> View<'a> {
         let mut ascent = Ascent::default();
         while face.seen.object != ObjectId::ROOT {
             let parent = ascent.pass(face.place.parent);
-            below.push(std::mem::replace(&mut face, self.record(parent).faces(parent).pop()?));
+            below.push(std::mem::replace(&mut face, self.decoded(parent).shown().last()?.clone()));
         }
         // A name depends on which of the directories above it have merged, so go down from the root.
         let (mut dir, mut path) = (self.directory_of(ObjectId::ROOT)?, Vec::new());
@@ -199,15 +220,15 @@ impl<'a> View<'a> {
             .collect()
     }
 
-    /// The replicated state of an object, after all entries held.
+    /// The replicated state of an object, after all entries held and whatever is [shown early](Self::logged).
     pub fn object(&self, id: ObjectId) -> Option<Object> {
-        self.record(id).object
+        if self.header.lead.has_layers() { self.record(id).object } else { self.record(id).into_logged() }
     }
 
-    /// Like [`Self::object`], and whether any of those entries that name it is tentative.
+    /// Like [`Self::object`] by the log alone, and whether any of the entries that name it is tentative.
     pub fn object_and_status(&self, id: ObjectId) -> (Option<Object>, bool) {
-        let Record { object, tentative, .. } = self.record(id);
-        (object, tentative)
+        let record @ Record { tentative, .. } = self.record(id);
+        (record.into_logged(), tentative)
     }
 
     /// [`Self::object_and_status`] of every object from `first` on, in order.
@@ -217,8 +238,8 @@ impl<'a> View<'a> {
     ) -> impl Iterator<Item = (ObjectId, Option<Object>, bool)> {
         rows.scan(Table::Objects, &[], Key::of(first).as_ref()).map(|(key, value)| {
             let id = Key::split_object(&key).0;
-            let Record { object, tentative, .. } = decode_object_row(rows, Table::Objects, id, &value);
-            (id, object, tentative)
+            let record @ Record { tentative, .. } = decode_object_row(rows, Table::Objects, id, &value);
+            (id, record.into_logged(), tentative)
         })
     }
 
@@ -268,11 +289,6 @@ impl<'a> View<'a> {
         self.header.totals
     }
 
-    /// An unknown object has an empty record.
-    pub(crate) fn record(&self, id: ObjectId) -> Record {
-        load_object_row(self.rows, Table::Objects, id).unwrap_or_default()
-    }
-
     /// The object that shows an inode number.
     pub fn owner_of(&self, ino: Ino) -> Option<ObjectId> {
         load(self.rows, Table::Inodes, Key::new().number(ino.0))
@@ -305,8 +321,8 @@ impl<'a> View<'a> {
     }
 
     pub(crate) fn item(&self, thing: &Thing) -> Item {
-        let leader = thing.leader().clone();
-        let record = self.record(leader.seen.object);
+        let leader = thing.leader();
+        let record = self.decoded(leader.seen.object);
         let directories = thing.faces.iter().filter(|face| face.is_directory());
         let listings = Vec::from_iter(directories.filter_map(|face| self.listing(face.seen.object)));
         let listed = listings.iter().filter(|it| !it.is_dated).map(|it| it.changed).max();
@@ -318,8 +334,8 @@ impl<'a> View<'a> {
             atime: record.atime.unwrap_or(leader.mtime),
             author: leader.author.site,
             is_copy: thing.is_copy(),
-            place: leader.place,
-            body: leader.body,
+            place: leader.place.clone(),
+            body: leader.body.clone(),
             attrs: thing.attrs(),
         }
     }

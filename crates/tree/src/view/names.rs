@@ -66,7 +66,7 @@ impl Thing {
     pub fn attrs(&self) -> Attrs {
         let mut attrs = self.leader().attrs.clone();
         self.faces[1..].iter().for_each(|face| attrs.merge_xattrs(&face.attrs));
-        attrs
+        if self.is_directory() { attrs.without_membership() } else { attrs }
     }
 
     /// The oldest at this site, so that a newcomer which merges in does not change it.
@@ -133,13 +133,16 @@ impl View<'_> {
     }
 
     pub(super) fn face(&self, object: ObjectId, ino: Ino) -> Face {
-        let face = self.record(object).faces(object).into_iter().find(|face| face.ino == ino);
+        let face = self.decoded(object).shown().iter().find(|face| face.ino == ino).cloned();
         face.expect("the indexes list only faces that are shown")
     }
 
     /// The things that want one place, starting with the one that holds it.
     pub(crate) fn things(&self, dir: &Directory, key: &[u8]) -> Vec<Thing> {
         let tenants = self.tenants(&dir.members, key);
+        if let [Tenant { object, ino, .. }] = tenants[..] {
+            return vec![Thing::alone(self.face(object, ino))];
+        }
         // The forks of one file are all in its record, which is long if they are many. So each is read once.
         let mut of_object = BTreeMap::new();
         let mut take = |Tenant { object, ino, .. }: &Tenant| {
@@ -187,7 +190,13 @@ impl View<'_> {
         };
         let above = std::iter::successors(place_of(face.place.parent), |place| place_of(place.parent));
         let avoids_spaces = conflict_name::is_among_git_references(above.map(|place| place.name));
-        let label = Label { site: &site, time: from.time(), line: face.line, avoids_spaces };
+        let label = Label {
+            site: &site,
+            time: from.time(),
+            line: face.line,
+            avoids_spaces,
+            tag_format: self.genesis().tag_format,
+        };
         conflict_name::derive(self.header.names, &face.place.name, &label, attempt)
     }
 
@@ -237,11 +246,15 @@ impl View<'_> {
 
     /// The shown directory that an object is, or has merged into.
     pub(crate) fn directory_of(&self, id: ObjectId) -> Option<Directory> {
-        let face_of = |id: ObjectId| self.record(id).faces(id).pop().filter(Face::is_directory);
+        if self.header.shared_places == 0 {
+            let ino = self.decoded(id).shown().last().filter(|face| face.is_directory())?.ino;
+            return Some(Directory { ino, members: vec![id] });
+        }
+        let face_of = |id: ObjectId| self.decoded(id).shown().last().filter(|it| it.is_directory()).cloned();
         let mut top = face_of(id)?;
         // Whether two directories merge depends on whether their parents did, so start from the root.
         let (mut below, mut ascent) = (Vec::new(), Ascent::default());
-        while self.header.shared_places > 0 && top.seen.object != ObjectId::ROOT {
+        while top.seen.object != ObjectId::ROOT {
             let parent = face_of(ascent.pass(top.place.parent))?;
             below.push(std::mem::replace(&mut top, parent));
         }

@@ -48,6 +48,11 @@ impl Holding {
 }
 
 impl View<'_> {
+    /// Who saved the version that is shown, and when.
+    pub fn saver_of(&self, ino: crate::Ino) -> Option<Stamp> {
+        Some(self.thing(ino).ok()?.leader().author)
+    }
+
     /// Like [`Self::retained`], and with each object's past.
     pub fn retained_and_past(
         &self,

@@ -3,6 +3,7 @@
 //! For `Hull rev C.dwg` that is `Hull rev B.dwg`, whether it is still beside it or has just been deleted.
 
 use hawser_model::{Content, Kind, Name, Place, Seen};
+use hawser_rules::ends_like_a_backup;
 
 use super::{Cursor, Listed, Page, View};
 use crate::Ino;
@@ -84,6 +85,17 @@ impl View<'_> {
         relatives.extend(shown.take(MAX_RELATIVES));
         relatives.sort_by_key(|it| std::cmp::Reverse(it.kinship));
         relatives
+    }
+
+    /// If `place` has a name like `hull.bak`, the bytes that `hull.dwg` shows beside it. It reads nothing for other names.
+    pub fn bytes_of_original(&self, place: &Place) -> Option<Content> {
+        let key = ends_like_a_backup(&place.name).then(|| self.key(&place.name))?;
+        let stem = key.split_inclusive(|&byte| byte == b'.').next()?;
+        let dir = self.directory_of(place.parent)?.ino;
+        let after = self.list(dir, Some(&Cursor(stem.to_vec())), MAX_RELATIVES).ok()?.names;
+        let original =
+            after.iter().find(|it| self.key(&it.name).starts_with(stem) && !ends_like_a_backup(&it.name))?;
+        self.stat(original.ino).ok()?.body.bytes_apart()
     }
 
     /// Some names that start as `name` does, or else the first.

@@ -6,10 +6,10 @@
 //!
 //! Each author has a line of its own, so that one whose bytes come slowly holds up no other.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use hawser_model::{Seen, SiteId};
+use hawser_model::{ObjectId, Seen, SiteId};
 
 use super::job::Wanted;
 
@@ -21,10 +21,21 @@ const LEAST_LOAD_BYTES: f64 = 1e6;
 const LOAD_PER_ARRIVAL: f64 = 3.0;
 const LATELY: Duration = Duration::from_secs(2);
 
+/// See [`least_bytes`].
+const LARGEST_GUESS_BYTES: u64 = 2000;
+
+/// So many versions go even from lines that are held back. They keep the link busy while the first asks afterwards cross it.
+const EARLY_VERSIONS: usize = 128;
+
 #[derive(Default)]
 pub struct Backlog {
     lines: BTreeMap<SiteId, Line>,
     waiting: usize,
+    held_back: BTreeSet<SiteId>,
+    /// How many have begun since lines were first held back.
+    early: usize,
+    /// All lines come over one narrow link, so together they may have only as much on their way as one alone.
+    pub shares_a_link: bool,
 }
 
 #[derive(Default)]
@@ -36,6 +47,10 @@ struct Line {
 }
 
 impl Line {
+    fn room_bytes(&self, now: Duration, sharers: usize) -> f64 {
+        LEAST_LOAD_BYTES / sharers as f64 + LOAD_PER_ARRIVAL * self.arrivals(now) - self.load_bytes as f64
+    }
+
     fn arrivals(&self, now: Duration) -> f64 {
         let (count, at) = self.arrivals;
         count * (-now.saturating_sub(at).div_duration_f64(LATELY)).exp()
@@ -57,13 +72,39 @@ impl Backlog {
         has_room
     }
 
+    /// Has the lines of these authors wait, and no others.
+    pub fn hold_back(&mut self, authors: BTreeSet<SiteId>) {
+        if self.held_back.is_empty() {
+            self.early = 0;
+        }
+        self.held_back = authors;
+    }
+
     /// The head of the line that has the least on its way, if it may have more.
     pub fn next(&self, now: Duration) -> Option<(SiteId, Seen)> {
-        let open = self.lines.iter().filter(|(_, line)| {
-            !line.waiting.is_empty()
-                && (line.load_bytes as f64) < LEAST_LOAD_BYTES + LOAD_PER_ARRIVAL * line.arrivals(now)
-        });
+        let sharers = self.sharers();
+        let open = self
+            .lines
+            .iter()
+            .filter(|(_, line)| !line.waiting.is_empty() && line.room_bytes(now, sharers) > 0.0);
+        let open = open.filter(|(author, _)| self.early < EARLY_VERSIONS || !self.held_back.contains(author));
         open.min_by_key(|(_, line)| line.load_bytes).map(|(&author, line)| (author, line.waiting[0]))
+    }
+
+    /// The head of an author's line, and those that are likely to follow at once if all authors together may have `room` more.
+    pub fn upcoming(&self, now: Duration, author: SiteId, room: usize) -> Vec<ObjectId> {
+        let Some(line) = self.lines.get(&author) else { return Vec::new() };
+        let count = (room / self.authors())
+            .min(line.room_bytes(now, self.sharers()) as usize / LARGEST_GUESS_BYTES as usize);
+        line.waiting.iter().take(count.max(1)).map(|seen| seen.object).collect()
+    }
+
+    fn authors(&self) -> usize {
+        self.lines.values().filter(|line| !line.waiting.is_empty()).count().max(1)
+    }
+
+    fn sharers(&self) -> usize {
+        if self.shares_a_link { self.authors() } else { 1 }
     }
 
     pub fn pop(&mut self, author: SiteId) {
@@ -76,6 +117,7 @@ impl Backlog {
 
     /// A job of this class has begun, whether or not it came from here.
     pub fn handle_started(&mut self, wanted: &Wanted) {
+        self.early += usize::from(self.held_back.contains(&wanted.author));
         self.lines.entry(wanted.author).or_default().load_bytes += least_bytes(wanted);
     }
 
@@ -91,5 +133,41 @@ impl Backlog {
 
 /// A cautious guess at what a version will cost the link: however large, it may be a small edit.
 fn least_bytes(wanted: &Wanted) -> u64 {
-    wanted.content.size.clamp(100, 2000)
+    wanted.content.size.clamp(100, LARGEST_GUESS_BYTES)
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::{Content, ContentId, Lamport, Origin, VersionId};
+
+    use super::*;
+
+    #[test]
+    fn many_authors_behind_one_link_have_little_more_on_its_way_than_one_and_each_has_some() {
+        for authors in [1, 14, 70] {
+            let (mut backlog, mut begun) =
+                (Backlog { shares_a_link: true, ..Backlog::default() }, Vec::new());
+            let version = VersionId { origin: Origin { site: SiteId(0), nonce: 0 }, serial: 1 };
+            let seen = Seen { object: ObjectId(version), version };
+            (0..1000 * authors).for_each(|n| assert!(backlog.push(SiteId(n % authors), seen)));
+            while let Some((author, _)) = backlog.next(Duration::ZERO) {
+                let (content, folder) = (Content { id: ContentId([0; 32]), size: 9000 }, seen.object);
+                let wanted = Wanted {
+                    seen,
+                    content,
+                    base: None,
+                    author,
+                    user: 0,
+                    lamport: Lamport(1),
+                    folder,
+                    stored: true,
+                };
+                backlog.pop(author);
+                backlog.handle_started(&wanted);
+                begun.push(author);
+            }
+            assert!((500..600).contains(&begun.len()), "{}", begun.len());
+            assert_eq!(BTreeSet::from_iter(begun).len(), authors as usize);
+        }
+    }
 }

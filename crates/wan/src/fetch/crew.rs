@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hawser_net::LaneSender;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::FetchError;
 use super::gears::{Gearbox, Lane};
@@ -41,8 +42,7 @@ pub fn hands() -> usize {
 pub fn giving_way<T: Send>(work: impl FnOnce() -> T + Send) -> T {
     static THREADS: LazyLock<Option<rayon::ThreadPool>> = LazyLock::new(|| {
         let builder = rayon::ThreadPoolBuilder::new().num_threads(hands()).thread_name(|_| "compress".into());
-        // On Linux this is for the calling thread alone.
-        builder.start_handler(|_| _ = rustix::process::nice(NICENESS)).build().ok()
+        builder.start_handler(|_| hawser_net::bulk::set_niceness(NICENESS)).build().ok()
     });
     match &*THREADS {
         Some(threads) => threads.install(work),
@@ -64,6 +64,12 @@ impl Pool {
 pub trait Orders {
     fn has_asks(&self) -> bool;
 
+    /// See [`Gearbox::handle_consent`].
+    fn may_squeeze(&self) -> bool;
+
+    /// Whether its bytes are worth any memory.
+    fn is_dear(&self) -> bool;
+
     /// Ends when there may be new asks.
     async fn asked(&self);
 
@@ -71,12 +77,15 @@ pub trait Orders {
     async fn make(&self, supplier: Supplier) -> Result<(Supplied, Supplier), FetchError>;
 
     /// That parcel is on its way.
-    fn handle_sent(&self, bytes: usize, supplied: &Supplied);
+    fn handle_sent(&self, supplied: &Supplied);
 }
 
 pub struct Crew<'a> {
     pool: &'a Pool,
     claim: Option<Pool>,
+    large_streams: &'a Semaphore,
+    /// Leave to have those, until all makers rest.
+    large: Option<SemaphorePermit<'a>>,
     gearbox: Gearbox,
     /// By number, those that are not at work, and when they last were.
     idle: Vec<Option<(Supplier, Instant)>>,
@@ -84,9 +93,17 @@ pub struct Crew<'a> {
 }
 
 impl<'a> Crew<'a> {
-    pub fn new(pool: &'a Pool, hire: impl Fn(u8) -> Supplier) -> Self {
+    pub fn new(pool: &'a Pool, large_streams: &'a Semaphore, hire: impl Fn(u8) -> Supplier) -> Self {
         let idle = (0..hands()).map(|number| Some((hire(number as u8), Instant::now()))).collect();
-        Self { pool, claim: None, gearbox: Gearbox::default(), idle, ready: VecDeque::new() }
+        Self {
+            pool,
+            claim: None,
+            large_streams,
+            large: None,
+            gearbox: Gearbox::default(),
+            idle,
+            ready: VecDeque::new(),
+        }
     }
 
     /// Keeps `lane` full for as long as there are asks.
@@ -96,12 +113,12 @@ impl<'a> Crew<'a> {
             self.claim = self.gearbox.wants_help().then(|| self.pool.clone());
             let makers = self.pool.share(self.idle.len());
             let may_rest = self.rest_the_idle(makers)?;
+            self.large.take_if(|_| !may_rest && making.is_empty());
             if let Some(mut supplied) = self.ready.pop_front_if(|_| has_room) {
                 let message = supplied.message.take().unwrap_or_default();
-                let bytes = message.len();
-                self.gearbox.handle_sent(bytes, supplied.labour);
+                self.gearbox.handle_sent(message.len(), supplied.labour);
                 lane.send(message.into()).await?;
-                orders.handle_sent(bytes, &supplied);
+                orders.handle_sent(&supplied);
                 has_room = false;
             }
             let has_asks = orders.has_asks();
@@ -110,6 +127,7 @@ impl<'a> Crew<'a> {
                 && let Some((mut supplier, _)) = self.idle[..makers].iter_mut().find_map(Option::take)
             {
                 supplier.parceller.set(self.gearbox.effort(), self.gearbox.parcel_bytes());
+                supplier.parceller.is_lean = !self.may_be_large(orders);
                 supplier.parceller.gives_way = self.gearbox.has_choice();
                 making.push(orders.make(supplier));
             }
@@ -120,7 +138,6 @@ impl<'a> Crew<'a> {
             };
             tokio::select! {
                 biased;
-                // The slot is let go at once, since the express lane also asks whether there is one.
                 slot = lane.ready(), if !has_room => has_room = slot.map(|_| true)?,
                 Some(made) = making.next() => self.take(made?),
                 () = orders.asked() => {}
@@ -128,8 +145,17 @@ impl<'a> Crew<'a> {
                 () = lane.closed() => return Err(hawser_net::LinkClosed.into()),
             }
             let now = Instant::now();
+            self.gearbox.handle_rate(lane.rate());
+            self.gearbox.handle_consent(orders.may_squeeze());
             self.gearbox.handle_time(state, now - std::mem::replace(&mut then, now), makers);
         }
+    }
+
+    fn may_be_large(&mut self, orders: &impl Orders) -> bool {
+        if self.large.is_none() && !orders.is_dear() {
+            self.large = self.large_streams.try_acquire().ok();
+        }
+        self.large.is_some() || orders.is_dear()
     }
 
     fn take(&mut self, (supplied, supplier): (Supplied, Supplier)) {

@@ -1,6 +1,7 @@
 //! The puller with its surroundings: inputs from links and from the site, and outputs back to them.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_model::{Content, ObjectId, Place, Seen, SiteId};
@@ -9,14 +10,16 @@ use hawser_site::{Site, View};
 use hawser_tree::{Event, Relative, Want};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
-use super::class::ByClass;
+use super::class::{ByClass, Class};
 use super::job::{Key, Wanted};
+use super::log_first::LogFirst;
 use super::message::{FileTag, Request, Ticket};
-use super::patch::Rebuild;
+use super::patch::{Rebuild, Rebuilt};
 use super::puller::{Arrival, Puller, Recalled, Wants};
 use super::queue::Pending;
 use super::rebuild::Outcome;
 use crate::hubs::Plan;
+use crate::metered::{Meter, Standing, Terms};
 
 /// How often timers and the store's list of damage are looked at.
 const TICK: Duration = Duration::from_millis(250);
@@ -44,7 +47,7 @@ pub enum Input {
     Urgent(Vec<ObjectId>, oneshot::Sender<u64>, OwnedSemaphorePermit),
     Used(Vec<ObjectId>, Vec<ObjectId>, OwnedSemaphorePermit),
     Landed(Vec<Wanted>),
-    Rebuilt(Key, Content),
+    Rebuilt(Key, Rebuilt),
     Recall(Content, oneshot::Sender<Recalled>, OwnedSemaphorePermit),
     /// Asked once a second.
     Arrived(oneshot::Sender<HashMap<SiteId, u64>>),
@@ -58,22 +61,30 @@ pub enum Output {
 
 pub struct Driver {
     site: Site,
+    meter: Arc<Meter>,
+    standing: watch::Receiver<Standing>,
     puller: Puller,
     links: HashMap<SiteId, (LinkId, mpsc::UnboundedSender<Output>)>,
     arrivals: ByClass<mpsc::UnboundedSender<Arrival>>,
     rebuilds: mpsc::UnboundedSender<(Key, Rebuild)>,
     damaged: u64,
+    log_first: LogFirst,
     horizon: watch::Receiver<Horizon>,
 }
 
 impl Driver {
     pub fn new(
         site: Site,
+        meter: Arc<Meter>,
         arrivals: ByClass<mpsc::UnboundedSender<Arrival>>,
         rebuilds: mpsc::UnboundedSender<(Key, Rebuild)>,
         horizon: watch::Receiver<Horizon>,
     ) -> Self {
+        let mut standing = meter.standing();
+        standing.mark_changed();
         Self {
+            meter,
+            standing,
             // One thread fetches everything, and can do without the earlier version of a file.
             puller: Puller::new(site.content().without_waiting()),
             site,
@@ -81,6 +92,7 @@ impl Driver {
             arrivals,
             rebuilds,
             damaged: 0,
+            log_first: LogFirst::default(),
             horizon,
         }
     }
@@ -94,10 +106,15 @@ impl Driver {
         }
         // The horizon moves before its entries come, so it is read after them.
         let view = self.site.view();
-        if self.horizon.has_changed().is_ok_and(|has| has) {
-            self.puller.handle_horizon(&self.horizon.borrow_and_update());
+        if self.horizon.has_changed().is_ok_and(|has| has) || self.log_first.is_short() {
+            let horizon = self.horizon.borrow_and_update().clone();
+            self.puller.handle_horizon(&horizon);
+            let authors = self.log_first.handle_shortfall(now, horizon.shortfall_of(&view.log()));
+            self.puller.handle_entries_coming(authors);
         }
+        self.follow_rules(&view);
         let actions = self.puller.poll(now, &view);
+        self.meter.note_fetched(actions.fetched);
         let requests = actions.requests.into_iter().map(|(peer, request)| (peer, Output::Request(request)));
         let returned =
             actions.returned.into_iter().map(|(peer, pending)| (peer, Output::Returned(pending.into())));
@@ -115,6 +132,15 @@ impl Driver {
             self.site.share(actions.to_share);
         }
         if actions.poll_again { Duration::ZERO } else { TICK }
+    }
+
+    fn follow_rules(&mut self, rows: &View) {
+        self.meter.catch_up(rows);
+        if self.standing.has_changed().is_ok_and(|has| has) {
+            let standing = self.standing.borrow_and_update().clone();
+            self.puller.handle_terms(Terms::new(standing, rows));
+        }
+        self.puller.terms().follow(rows);
     }
 
     pub fn is_seeking(&self) -> bool {
@@ -162,7 +188,7 @@ impl Driver {
             }
             Input::Used(files, folders, _permit) => puller.handle_used(now, files, folders),
             Input::Recall(content, reply, _permit) => drop(reply.send(puller.handle_recall(now, content))),
-            Input::Rebuilt(key, content) => puller.handle_rebuilt(key, content),
+            Input::Rebuilt(key, rebuilt) => puller.handle_rebuilt(key, rebuilt),
             Input::Arrived(reply) => drop(reply.send(puller.arrived_by_author())),
             Input::Landed(landed) => landed.into_iter().for_each(|wanted| puller.handle_landed(wanted)),
         }
@@ -171,11 +197,16 @@ impl Driver {
 
 impl Wants for View {
     fn after(&self, after: Option<ObjectId>, visit: &mut dyn FnMut(Wanted) -> bool) {
-        self.tree().sought(after).map(|want| wanted(self, want)).all(visit);
+        let view = self.tree();
+        view.sought(after).map(|want| wanted(&view, want)).all(visit);
     }
 
     fn of(&self, object: ObjectId) -> Vec<Wanted> {
-        self.tree().sought_of(object).into_iter().map(|want| wanted(self, want)).collect()
+        wanted_of(&self.tree(), &object)
+    }
+
+    fn of_each(&self, objects: &[ObjectId]) -> Vec<Vec<Wanted>> {
+        self.tree().map(objects, wanted_of)
     }
 
     fn knows(&self, seen: Seen) -> bool {
@@ -195,10 +226,20 @@ impl Wants for View {
     }
 }
 
-fn wanted(view: &View, Want { seen, content, base, author, user, lamport, stored, place }: Want) -> Wanted {
+fn wanted_of(view: &hawser_tree::View, object: &ObjectId) -> Vec<Wanted> {
+    view.sought_of(*object).into_iter().map(|want| wanted(view, want)).collect()
+}
+
+fn wanted(
+    view: &hawser_tree::View,
+    Want { seen, content, base, author, user, lamport, stored, place }: Want,
+) -> Wanted {
     const WORTH_A_LOOK_BYTES: u64 = 1 << 20;
     // A save whose rename came late arrives as another file, which has been moved to the name.
-    let at_its_name = || (content.size >= WORTH_A_LOOK_BYTES).then(|| view.tree().last_bytes_at(&place))?;
-    let base = base.or_else(at_its_name);
+    let at_its_name = || (content.size >= WORTH_A_LOOK_BYTES).then(|| view.last_bytes_at(&place))?;
+    // A backup is a new file at each save. A larger one shares most of its chunks with the original anyway.
+    let is_small = Class::of(content.size) == Class::Small;
+    let original = || is_small.then(|| view.bytes_of_original(&place))?;
+    let base = base.or_else(at_its_name).or_else(original);
     Wanted { seen, content, base, author, user, lamport, folder: place.parent, stored }
 }

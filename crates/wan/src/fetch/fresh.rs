@@ -54,11 +54,9 @@ fn cost_bytes(wanted: &Wanted) -> u64 {
     wanted.content.size.clamp(4 << 10, WINDOW_BYTES / 4)
 }
 
-/// The order of one origin's saves.
-type Age = (Lamport, u64);
-
-fn age(wanted: &Wanted) -> Age {
-    (wanted.lamport, wanted.seen.version.serial)
+/// The order in which one origin's saves were made. Their entries are in another, since each waits for its file's last handle.
+fn age(wanted: &Wanted) -> u64 {
+    wanted.seen.version.serial
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,13 +68,14 @@ struct Person {
 
 impl Person {
     fn of(wanted: &Wanted) -> Option<Self> {
-        Some(Self { tier: Tier::of(wanted)?, site: wanted.author, user: wanted.user })
+        // A preview's author changes when its entry comes, perhaps while it waits in a line.
+        Some(Self { tier: Tier::of(wanted)?, site: wanted.seen.version.origin.site, user: wanted.user })
     }
 }
 
 #[derive(Default)]
 struct Line {
-    waiting: BTreeMap<(Age, ObjectId), Wanted>,
+    waiting: BTreeMap<(u64, ObjectId), Wanted>,
     waiting_bytes: u64,
     load_bytes: u64,
     floods_until: Duration,
@@ -86,8 +85,8 @@ struct Line {
 #[derive(Default)]
 pub struct Fresh {
     horizon: Horizon,
-    /// The last save of each flood that has become backlog.
-    floods: BTreeMap<(Person, Origin), Age>,
+    /// The last entry and the last save of each flood that have become backlog.
+    floods: BTreeMap<(Person, Origin), (Lamport, u64)>,
     /// Only those with something waiting or on its way.
     lines: BTreeMap<Person, Line>,
     site_load_bytes: BTreeMap<(Tier, SiteId), u64>,
@@ -102,7 +101,8 @@ impl Fresh {
     pub fn is_backlog(&self, wanted: &Wanted) -> bool {
         let origin = wanted.seen.version.origin;
         let flood = Person::of(wanted).and_then(|person| self.floods.get(&(person, origin)));
-        self.horizon.covers(origin, wanted.lamport) || flood.is_some_and(|last| age(wanted) <= *last)
+        self.horizon.covers(origin, wanted.lamport)
+            || flood.is_some_and(|&(entry, save)| wanted.lamport <= entry && age(wanted) <= save)
     }
 
     /// The class in which `wanted` passes the backlog, if it does. The horizon takes no save out of its line.
@@ -183,7 +183,7 @@ impl Fresh {
         });
         for wanted in &oldest {
             let last = self.floods.entry((person, wanted.seen.version.origin)).or_default();
-            *last = age(wanted).max(*last);
+            *last = (wanted.lamport.max(last.0), age(wanted).max(last.1));
         }
         oldest
     }

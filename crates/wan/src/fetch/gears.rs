@@ -13,13 +13,13 @@ use std::time::Duration;
 use super::parcel::{Effort, LARGE_PARCEL_BYTES, PARCEL_BYTES};
 
 /// Hardest first, each with the megabytes of text that one maker packs in a second. Only first gear has one maker.
-/// Beyond level 6 the receiver would be the limit, which a sender cannot tell from a full link.
-const GEARS: [(Effort, f64); 6] = [
+const GEARS: [(Effort, f64); 7] = [
     (Effort::Strong, 2.0),
     (Effort::Strong, 2.0),
     (Effort::Level(12), 12.0),
     (Effort::Level(9), 20.0),
     (Effort::Level(6), 35.0),
+    (Effort::Level(3), 90.0),
     (Effort::Least, f64::INFINITY),
 ];
 const EASIEST: usize = GEARS.len() - 1;
@@ -38,6 +38,11 @@ const LEAD: Duration = Duration::from_millis(150);
 const PATIENCE: Duration = Duration::from_millis(100);
 const LONE_PATIENCE: Duration = Duration::from_millis(200);
 const LONE_FORGIVENESS: u32 = 4;
+
+/// Up to 4 Mbit/s a lone maker has time to spare, so a dry spell is mostly a hiccup. Changing gear for that costs more
+/// bytes than the link would have carried meanwhile.
+const SLOW_RATE: u64 = 500_000;
+const SLOW_PATIENCE: Duration = Duration::from_millis(1500);
 
 /// A gear that has run dry is barred for this long, and for twice as long each time that it soon does so again.
 const FIRST_BAR: Duration = Duration::from_secs(2);
@@ -66,15 +71,32 @@ pub struct Labour {
 #[derive(Default)]
 pub struct Gearbox {
     gear: usize,
+    is_slow: bool,
     now: Duration,
     /// How long the link has been dry, less what is forgiven, and whether it has been full since that was nothing.
     debt: Duration,
     has_been_full: bool,
-    /// For each gear, when it last ran dry, and for how long that bars it.
-    bars: [(Duration, Duration); GEARS.len()],
+    bars: [Bar; GEARS.len()],
+    may_squeeze: bool,
+    squeezing_bar: Bar,
     spell: Spell,
     /// When each parcel within [`LEAD`] was sent, and its bytes.
     sent: VecDeque<(Duration, usize)>,
+}
+
+/// When something last ran dry, and for how long that bars it.
+#[derive(Clone, Copy, Default)]
+struct Bar(Duration, Duration);
+
+impl Bar {
+    fn raise(&mut self, now: Duration) {
+        let is_again = now < self.0 + 4 * self.1;
+        *self = Self(now, if is_again { LONGEST_BAR.min(2 * self.1) } else { FIRST_BAR });
+    }
+
+    fn holds(self, now: Duration) -> bool {
+        now < self.0 + self.1
+    }
 }
 
 #[derive(Default)]
@@ -86,7 +108,14 @@ struct Spell {
 
 impl Gearbox {
     pub fn effort(&self) -> Effort {
-        GEARS[self.gear].0
+        let squeezes =
+            self.gear == 0 && self.is_slow && self.may_squeeze && !self.squeezing_bar.holds(self.now);
+        if squeezes { Effort::Squeezed } else { GEARS[self.gear].0 }
+    }
+
+    /// With the receiver's [consent](super::consent), a slow link's first gear squeezes, unless that runs dry.
+    pub fn handle_consent(&mut self, may_squeeze: bool) {
+        self.may_squeeze = may_squeeze;
     }
 
     pub fn wants_help(&self) -> bool {
@@ -100,7 +129,12 @@ impl Gearbox {
 
     /// How many parcels may be begun and not sent, besides the one that the link has room for.
     pub fn lead(&self, makers: usize) -> usize {
-        if self.wants_help() { self.sent.len().min(2 * makers) } else { 0 }
+        match self.effort() {
+            // A parcel of text takes about as long to make as to send, so it needs the time that the others leave.
+            Effort::Squeezed => 2 * self.sent.len().min(1),
+            _ if self.wants_help() => self.sent.len().min(2 * makers),
+            _ => 0,
+        }
     }
 
     /// A fast link takes larger parcels, so that handing them from thread to thread costs less.
@@ -115,12 +149,20 @@ impl Gearbox {
         self.spell.labour.other_time += labour.other_time;
     }
 
+    /// The link is thought to carry so many bytes a second.
+    pub fn handle_rate(&mut self, rate: u64) {
+        self.is_slow = rate <= SLOW_RATE;
+    }
+
     /// The link has spent `time` in that state, and could have so many `makers`.
     pub fn handle_time(&mut self, lane: Lane, time: Duration, makers: usize) {
         self.now += time;
         while self.sent.pop_front_if(|(at, _)| *at + LEAD < self.now).is_some() {}
+        let alone = if self.is_slow { SLOW_PATIENCE } else { LONE_PATIENCE };
+        // A new link is only guessed to be slow. Consent says that it has been found so.
+        let is_narrow = self.is_slow && self.may_squeeze;
         let (patience, forgiveness) =
-            if self.wants_help() { (PATIENCE, 1) } else { (LONE_PATIENCE, LONE_FORGIVENESS) };
+            if self.wants_help() && !is_narrow { (PATIENCE, 1) } else { (alone, LONE_FORGIVENESS) };
         self.spell.length += time;
         if lane == Lane::Dry {
             self.debt += time;
@@ -130,10 +172,14 @@ impl Gearbox {
         }
         let is_full = lane == Lane::Full && time >= Duration::from_millis(1);
         self.has_been_full = !self.debt.is_zero() && (self.has_been_full || is_full);
-        if self.debt >= patience {
-            self.bar();
+        if self.debt >= patience && self.effort() == Effort::Squeezed {
+            self.squeezing_bar.raise(self.now);
+            tracing::debug!("squeezing has not kept up with the link");
+            self.shift(0);
+        } else if self.debt >= patience {
+            self.bars[self.gear].raise(self.now);
             // A link that has never been full may be any amount faster.
-            self.shift(if self.has_been_full { EASIEST.min(self.gear + 1) } else { EASIEST });
+            self.shift(if self.has_been_full || is_narrow { EASIEST.min(self.gear + 1) } else { EASIEST });
         } else if self.spell.length >= SPELL {
             let spell = std::mem::take(&mut self.spell);
             let harder = (0..self.gear).find(|&gear| self.would_keep_up(gear, &spell, makers));
@@ -143,14 +189,8 @@ impl Gearbox {
         }
     }
 
-    fn bar(&mut self) {
-        let (since, length) = self.bars[self.gear];
-        let is_again = self.now < since + 4 * length;
-        self.bars[self.gear] = (self.now, if is_again { LONGEST_BAR.min(2 * length) } else { FIRST_BAR });
-    }
-
     fn would_keep_up(&self, gear: usize, Spell { length, labour, .. }: &Spell, makers: usize) -> bool {
-        let is_barred = self.bars[gear..EASIEST].iter().any(|&(since, length)| self.now < since + length);
+        let is_barred = self.bars[gear..EASIEST].iter().any(|bar| bar.holds(self.now));
         let seconds = labour.other_time.as_secs_f64() + labour.text_bytes as f64 / 1e6 / GEARS[gear].1;
         let makers = if gear == 0 { 1 } else { makers };
         !is_barred && seconds <= length.as_secs_f64() * makers as f64 * (1.0 - SPARE)
@@ -198,6 +238,32 @@ mod tests {
     #[test]
     fn makers_that_are_slower_than_expected_do_not_keep_the_link_waiting() {
         assert!(feed(&mut Gearbox::default(), 45.0, 0.3, 120) < 0.02);
+    }
+
+    #[test]
+    fn only_a_slow_link_sits_out_a_hiccup() {
+        for (rate, gear) in [(250_000, 0), (2_500_000, EASIEST)] {
+            let mut gearbox = Gearbox::default();
+            gearbox.handle_rate(rate);
+            gearbox.handle_time(Lane::Dry, Duration::from_secs(1), MAKERS);
+            assert_eq!(gearbox.gear, gear);
+        }
+    }
+
+    #[test]
+    fn a_slow_link_squeezes_with_consent_for_as_long_as_that_keeps_up() {
+        let mut gearbox = Gearbox::default();
+        let mut effort = |rate, consent, lane, seconds| {
+            gearbox.handle_rate(rate);
+            gearbox.handle_consent(consent);
+            gearbox.handle_time(lane, Duration::from_secs(seconds), MAKERS);
+            gearbox.effort()
+        };
+        assert_eq!(effort(250_000, false, Lane::Full, 1), Effort::Strong);
+        assert_eq!(effort(2_500_000, true, Lane::Full, 1), Effort::Strong);
+        assert_eq!(effort(250_000, true, Lane::Full, 1), Effort::Squeezed);
+        assert_eq!(effort(250_000, true, Lane::Dry, 2), Effort::Strong);
+        assert_eq!(effort(250_000, true, Lane::Full, 2), Effort::Squeezed);
     }
 
     #[test]

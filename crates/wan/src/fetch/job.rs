@@ -7,8 +7,8 @@ use hawser_content::{Assembly, BlobId};
 use hawser_model::{Content, Lamport, ObjectId, Seen, SiteId};
 
 use super::class::Class;
+use super::haul::Haul;
 use super::message::{FileTag, Relayed};
-use super::puller::Detour;
 use crate::hubs::Rank;
 
 /// A version whose bytes this site lacks.
@@ -61,8 +61,9 @@ pub struct Job {
     pub wanted: Option<Wanted>,
     pub file: FileTag,
     pub class: Class,
-    pub assembly: Assembly,
-    pub detour: Detour,
+    pub assembly: Haul,
+    /// Whether it has been given its wish, if it is to have one.
+    pub is_considered: bool,
     pub route: Route,
     /// Its place in the line for its source.
     pub turn: u64,
@@ -85,8 +86,12 @@ pub struct Route {
     pub source: Option<SiteId>,
     /// As of when that was chosen.
     pub rank: Rank,
+    /// The highest of the asks that it has waited for. Those may be for another author's version of the same bytes, or date from another plan.
+    pub shared_rank: Rank,
     /// The peers that have failed it since a blob last arrived.
     pub tried: Vec<SiteId>,
+    /// Who last offered it patches.
+    pub offered_by: Option<SiteId>,
 }
 
 impl Job {
@@ -95,8 +100,8 @@ impl Job {
             wanted,
             file,
             class: Class::Small,
-            assembly,
-            detour: Detour::default(),
+            assembly: assembly.into(),
+            is_considered: false,
             route: Route::default(),
             turn: 0,
             started_at: Duration::ZERO,

@@ -15,7 +15,7 @@ use super::driver::Input;
 use super::puller::Arrival;
 
 /// The site cuts a batch into commands that no local save queues long behind.
-const MAX_BATCH: usize = 1024;
+const MAX_BATCH: usize = 2048;
 
 /// Each landing takes a turn from the log's intake, however small. So a backlog's begin no more often than this,
 /// unless they are large.
@@ -39,6 +39,9 @@ async fn secure(
 ) {
     let mut batch = Vec::new();
     while arrivals.recv_many(&mut batch, MAX_BATCH).await > 0 {
+        if batch[0].class == Class::Large {
+            shared.site.finish_sharing().await;
+        }
         let contents: Vec<_> = batch.iter().map(|arrival| arrival.wanted.content).collect();
         let mut secured = shared.site.secure_all(&contents, Purpose::Incoming).await;
         if secured == Err(BytesError::Lost) {

@@ -3,12 +3,11 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
+use futures_util::future::OptionFuture;
 use futures_util::stream::FuturesOrdered;
 use hawser_content::Store;
 use hawser_model::codec;
@@ -17,20 +16,24 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::class::Way;
+use super::consent::{self, Consent};
 use super::crew::{Crew, Orders};
 use super::driver::{Input, LinkId, Output};
-use super::message::{MAX_MESSAGE_BYTES, Request};
-use super::parcel::{Opener, Parceller};
+use super::message::{MAX_ASKS, MAX_MESSAGE_BYTES, Parcel, Request};
+use super::parcel::{Effort, FromMaker, MAX_MAKERS, Opener, PARCEL_BYTES, Parceller};
 use super::patch::{Counter, Errand};
 use super::queue::{AskQueue, Pending, Search};
-use super::rebuild::{Batch, Unanswered};
+use super::rebuild::{Batch, Unanswered, store_chunks};
 use super::supply::{Supplied, Supplier};
-use super::{FetchError, Shared, blocking};
+use super::{FetchError, Shared, blocking, shorthand};
 use crate::log::wire::compress::Unpacker;
 use crate::log::wire::elastic::Elastic;
 
 /// How many batches of express answers may be waiting for the disk.
 const MAX_UNSTORED: usize = 8;
+
+/// Batches are passed on in order, so with one each, all hands would wait for the slowest.
+const BATCHES_PER_HAND: usize = 3;
 
 /// How many blobs are sought at once among the site's other nodes.
 const MAX_BORROWED: usize = 32;
@@ -41,13 +44,19 @@ const MAX_IN_MEMORY: usize = 64;
 /// The least time between two pieces of news.
 const NEWS_PAUSE: Duration = Duration::from_millis(100);
 
-/// How much more may go express than has gone by the bulk lane, which so keeps half of the link. The link always
-/// prefers the express lane, so without a bound small saves could starve all other content, and the log.
-const MAX_EXPRESS_LEAD_BYTES: usize = 128 << 10;
+/// Asks share their lane with express parcels and wait for two of them, so each is only so much of a second's worth.
+const EXPRESS_PARCELS_A_SECOND: u64 = 32;
 
-/// That much may always go in this time. A trickle of saves must not wait for a bulk lane that has
-/// only a small share of a slow link.
-const EXPRESS_LEAD_EVERY: Duration = Duration::from_secs(2);
+/// The express streams give their memory up after this long without work.
+const EXPRESS_RESTS_AFTER: Duration = Duration::from_secs(30);
+
+/// Among so many, large express streams to a few offices would spare little for their memory.
+const MANY_PEERS: usize = 32;
+
+/// How many messages about unclear asks may wait for the lane before no more requests are read.
+const MAX_REPLIES: usize = 16;
+
+const RECEIPT_EVERY: Duration = Duration::from_secs(5);
 
 type Ended = Result<Infallible, FetchError>;
 
@@ -69,11 +78,10 @@ struct Link<'a> {
     express_queued: Notify,
     bulk_queued: Notify,
     bulk: &'a LaneSender,
-    /// Sent express, and not yet matched by the bulk lane.
-    express_lead_bytes: AtomicUsize,
     /// The peer has been told that something is lacking, and has had no news since.
     lacked: Notify,
     has_news: Notify,
+    may_squeeze: Mutex<bool>,
     errands: mpsc::UnboundedSender<Errand>,
 }
 
@@ -93,21 +101,24 @@ pub async fn run(shared: &Shared, id: LinkId, wants: Lane, bulk: Lane) -> Result
         express_queued,
         bulk_queued,
         bulk: &bulk.tx,
-        express_lead_bytes: 0.into(),
         lacked,
         has_news,
+        may_squeeze: false.into(),
         errands,
     };
     let (batches, to_rebuild) = mpsc::channel(1);
+    let (replies, to_reply) = mpsc::channel(MAX_REPLIES);
     let sender = RequestSender { lane: wants.tx, stream: Mutex::default() };
     shared.tell(Input::Connected(id, outputs));
     let Err(error) = tokio::try_join!(
+        link.follow_rules(&sender),
         link.carry_out(outbox, &sender),
-        link.take_answers(bulk.rx, batches),
+        link.take_answers(bulk.rx, batches, &sender),
         link.rebuild_all(to_rebuild),
-        link.take_requests(wants.rx),
+        link.take_requests(wants.rx, replies),
+        sender.send_all(to_reply),
         link.answer_express(&sender),
-        Crew::new(&shared.pool, |maker| link.hire(Way::Bulk, maker)).run(&link, &bulk.tx),
+        Crew::new(&shared.pool, &shared.large_bulk, |maker| link.hire(Way::Bulk, maker)).run(&link, &bulk.tx),
         link.borrow(unmet),
         link.serve_wishes(for_desk, &sender),
         link.send_news(&sender),
@@ -128,9 +139,19 @@ impl RequestSender {
         Ok(())
     }
 
+    async fn send_all(&self, mut requests: mpsc::Receiver<Request>) -> Ended {
+        loop {
+            self.send(&requests.recv().await.ok_or(LinkClosed)?).await?;
+        }
+    }
+
     /// The result must be sent before anything else is packed.
     fn pack(&self, request: &Request) -> io::Result<Bytes> {
-        self.stream.lock().pack(std::time::Instant::now(), &[codec::encode(request)])
+        let (now, parts) = (std::time::Instant::now(), [codec::encode(request)]);
+        match request {
+            Request::Express(_) => self.stream.lock().pack_without_growing(now, &parts),
+            _ => self.stream.lock().pack(now, &parts),
+        }
     }
 }
 
@@ -139,14 +160,39 @@ impl Link<'_> {
         loop {
             // The outbox closes when a newer link to the same peer takes over.
             match outbox.recv().await.ok_or(LinkClosed)? {
-                Output::Request(request) => {
-                    if let Request::Blobs(_, asks) = &request {
-                        self.unanswered.lock().note(asks);
-                    }
+                Output::Request(Request::Blobs(class, asks)) => {
+                    self.unanswered.lock().note(&asks);
+                    let is_narrow = {
+                        let plan = self.shared.plan.lock();
+                        plan.is_narrow(plan.me)
+                    };
+                    let request = match shorthand::pays(class, &asks, sender.lane.rate(), is_narrow) {
+                        true => Request::Short(class, shorthand::shorten(asks)),
+                        false => Request::Blobs(class, asks),
+                    };
                     sender.send(&request).await?;
                 }
+                Output::Request(request) => sender.send(&request).await?,
                 Output::Returned(pending) => self.put_back(*pending),
             }
+        }
+    }
+
+    async fn follow_rules(&self, sender: &RequestSender) -> Ended {
+        let (peer, mut standing, mut has_said) = (self.id.peer, self.shared.meter.standing(), false);
+        loop {
+            let now = standing.borrow_and_update().clone();
+            if std::mem::replace(&mut self.queue.lock().is_shut, now.is_shut(peer)) {
+                self.stir();
+            }
+            if has_said != now.holds(peer) {
+                has_said = !has_said;
+                sender.send(&Request::Hold(has_said)).await?;
+            }
+            if let Some(receipt) = self.shared.meter.take_receipt(peer) {
+                sender.send(&Request::Receipt(receipt)).await?;
+            }
+            let _ = tokio::time::timeout(RECEIPT_EVERY, standing.changed()).await;
         }
     }
 
@@ -160,41 +206,114 @@ impl Link<'_> {
         self.bulk_queued.notify_one();
     }
 
-    async fn take_answers(&self, mut lane: LaneReceiver, to_rebuild: mpsc::Sender<Admitted>) -> Ended {
-        let mut opener = Opener::default();
-        loop {
-            let answers = opener.open(&lane.recv().await?)?;
-            let batches = self.unanswered.lock().batches(answers);
-            for batch in batches {
-                to_rebuild.send(admit(batch, &self.shared.unstored).await?).await.map_err(|_| LinkClosed)?;
+    async fn take_answers(
+        &self,
+        mut lane: LaneReceiver,
+        to_rebuild: mpsc::Sender<Admitted>,
+        sender: &RequestSender,
+    ) -> Ended {
+        let makers: [Arc<tokio::sync::Mutex<FromMaker>>; MAX_MAKERS] = Default::default();
+        let (opening, mut opened) = mpsc::channel(super::crew::hands());
+        // One thread cannot unpack what several have packed.
+        let open = async {
+            let mut consent = Consent::default();
+            loop {
+                let parcel = Parcel::from_message(&lane.recv().await?)?;
+                let taken_at = self.shared.now();
+                let mut maker = Arc::clone(&makers[usize::from(parcel.maker)]).lock_owned().await;
+                if let Some(word) =
+                    consent.handle_parcel(taken_at, self.shared.now(), || self.is_worth_squeezing())
+                {
+                    sender.send(&word).await?;
+                }
+                opening
+                    .send(tokio::task::spawn_blocking(move || maker.open(parcel)))
+                    .await
+                    .map_err(|_| LinkClosed)?;
             }
+        };
+        let pass_on = async {
+            loop {
+                let answers = opened.recv().await.ok_or(LinkClosed)?.await.map_err(|_| LinkClosed)??;
+                let batches = self.unanswered.lock().batches(answers);
+                for batch in batches {
+                    to_rebuild
+                        .send(admit(batch, &self.shared.unstored).await?)
+                        .await
+                        .map_err(|_| LinkClosed)?;
+                }
+            }
+        };
+        tokio::select! {
+            ended = open => ended,
+            ended = pass_on => ended,
         }
     }
 
+    fn is_narrow(&self) -> bool {
+        let plan = self.shared.plan.lock();
+        plan.is_narrow(plan.me) || plan.is_narrow(self.id.peer)
+    }
+
+    fn is_worth_squeezing(&self) -> bool {
+        self.is_narrow() && self.shared.site.view().tree().level() >= consent::LEVEL
+    }
+
     async fn rebuild_all(&self, mut batches: mpsc::Receiver<Admitted>) -> Ended {
-        let (mut rebuilding, hands) = (FuturesOrdered::new(), super::crew::hands());
+        let hands = super::crew::hands();
+        let free_hands = Arc::new(Semaphore::new(hands));
+        let mut rebuilding = FuturesOrdered::new();
         loop {
             tokio::select! {
                 Some(rebuilt) = rebuilding.next() => self.shared.tell(rebuilt),
-                batch = batches.recv(), if rebuilding.len() < hands => {
-                    rebuilding.push_back(self.rebuild(batch.ok_or(LinkClosed)?));
+                batch = batches.recv(), if rebuilding.len() < BATCHES_PER_HAND * hands => {
+                    rebuilding.push_back(self.rebuild(batch.ok_or(LinkClosed)?, Some(&free_hands)));
                 }
             }
         }
     }
 
-    async fn rebuild(&self, (batch, permit): Admitted) -> Input {
+    /// It takes one of the `hands` while it needs a processor, and not while it waits for the disk.
+    async fn rebuild(&self, (batch, permit): Admitted, hands: Option<&Arc<Semaphore>>) -> Input {
+        let hand = OptionFuture::from(hands.cloned().map(Semaphore::acquire_owned)).await;
         let store = self.store.clone();
-        Input::Answers(self.id, blocking(move || batch.rebuild(&store)).await, permit)
+        let work = move || {
+            let mut outcomes = batch.rebuild(&store);
+            drop(hand);
+            store_chunks(&store, &mut outcomes);
+            outcomes
+        };
+        Input::Answers(self.id, blocking(work).await, permit)
     }
 
-    async fn take_requests(&self, mut lane: LaneReceiver) -> Ended {
+    async fn take_requests(&self, mut lane: LaneReceiver, replies: mpsc::Sender<Request>) -> Ended {
         let mut stream = Unpacker::new()?;
         let (room, mut opener) = (Arc::new(Semaphore::new(MAX_UNSTORED)), Opener::default());
         loop {
             match codec::decode(&stream.unpack(&lane.recv().await?, MAX_MESSAGE_BYTES)?)? {
                 Request::Blobs(class, asks) => {
                     self.queue.lock().push(class, asks)?;
+                    self.stir();
+                }
+                Request::Short(_, asks) if asks.len() > MAX_ASKS => return Err(FetchError::TooManyAsks),
+                Request::Short(class, asks) => {
+                    let store = self.store.clone();
+                    let asks = blocking(move || shorthand::complete(&store, asks)).await;
+                    let unclear = self.queue.lock().push_some(class, asks)?;
+                    self.stir();
+                    if !unclear.is_empty() {
+                        replies.send(Request::Unclear(class, unclear)).await.map_err(|_| LinkClosed)?;
+                    }
+                }
+                Request::Unclear(_, tickets) if tickets.len() > MAX_ASKS => {
+                    return Err(FetchError::TooManyAsks);
+                }
+                Request::Unclear(class, tickets) => {
+                    let asks = self.unanswered.lock().asks_of(&tickets);
+                    replies.send(Request::InFull(class, asks)).await.map_err(|_| LinkClosed)?;
+                }
+                Request::InFull(class, asks) => {
+                    self.queue.lock().clarify(class, asks)?;
                     self.stir();
                 }
                 Request::Hurry(file) => {
@@ -208,6 +327,9 @@ impl Link<'_> {
                     let permit = Arc::clone(&room).acquire_owned().await.map_err(|_| LinkClosed)?;
                     self.shared.tell(Input::Cancelled(self.id, file, permit));
                 }
+                Request::Squeeze(version) => {
+                    *self.may_squeeze.lock() = version == Some(hawser_squeeze::VERSION)
+                }
                 Request::Coming => {
                     if let Ok(permit) = Arc::clone(&room).try_acquire_owned() {
                         self.shared.tell(Input::Coming(self.id, permit));
@@ -217,10 +339,12 @@ impl Link<'_> {
                     let answers = opener.open(&parcel)?;
                     let batches = self.unanswered.lock().batches(answers);
                     for batch in batches {
-                        self.shared.tell(self.rebuild(admit(batch, &room).await?).await);
+                        self.shared.tell(self.rebuild(admit(batch, &room).await?, None).await);
                     }
                 }
                 Request::News => self.has_news.notify_one(),
+                Request::Hold(holds) => self.shared.meter.hear_hold(self.id.peer, holds),
+                Request::Receipt(receipt) => self.shared.meter.hear_receipt(receipt),
             }
         }
     }
@@ -231,37 +355,33 @@ impl Link<'_> {
 
     /// It has a maker of its own, and makes nothing ahead.
     async fn answer_express(&self, sender: &RequestSender) -> Ended {
-        let mut supplier = self.hire(Way::Express, 0);
+        let (mut supplier, mut large) = (self.hire(Way::Express, 0), None);
         loop {
             while self.queue.lock().is_empty(Way::Express) {
-                self.express_queued.notified().await;
+                tokio::select! {
+                    () = self.express_queued.notified() => {}
+                    () = tokio::time::sleep(EXPRESS_RESTS_AFTER), if large.is_some() => {
+                        large = None;
+                        sender.send(&Request::Express(supplier.parceller.rest()?.into())).await?;
+                    }
+                }
             }
-            if !tokio::time::timeout(EXPRESS_LEAD_EVERY, self.give_way()).await.unwrap_or(false) {
-                self.express_lead_bytes.store(0, Relaxed);
+            if large.is_none() && (self.is_narrow() || self.shared.plan.lock().peers.len() < MANY_PEERS) {
+                large = self.shared.large_express.try_acquire().ok();
             }
+            supplier.parceller.is_lean = large.is_none();
+            let bytes = (sender.lane.rate() / EXPRESS_PARCELS_A_SECOND).clamp(4 << 10, PARCEL_BYTES as u64);
+            supplier.parceller.set(Effort::Strong, bytes as usize);
             let slot = sender.lane.ready().await?;
             let supplied;
             (supplied, supplier) = self.make(supplier).await?;
             if let Some(message) = supplied.message {
-                self.express_lead_bytes.fetch_add(message.len(), Relaxed);
                 slot.send(sender.pack(&Request::Express(message.into()))?);
             }
             if supplied.lacked {
                 self.lacked.notify_one();
             }
         }
-    }
-
-    /// Waits while express is too far ahead. Returns `false` if that is because nothing else has been asked for.
-    async fn give_way(&self) -> bool {
-        while self.express_lead_bytes.load(Relaxed) >= MAX_EXPRESS_LEAD_BYTES {
-            if self.queue.lock().is_empty(Way::Bulk) {
-                let _ = self.bulk.ready().await;
-                return false;
-            }
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-        true
     }
 
     /// The site may hold what this node does not: a save is only sure to be on a majority.
@@ -319,6 +439,15 @@ impl Orders for Link<'_> {
         !self.queue.lock().is_empty(Way::Bulk)
     }
 
+    fn may_squeeze(&self) -> bool {
+        *self.may_squeeze.lock()
+    }
+
+    fn is_dear(&self) -> bool {
+        let plan = self.shared.plan.lock();
+        plan.own.hub == Some(self.id.peer) || plan.own.wards.contains(&self.id.peer)
+    }
+
     async fn asked(&self) {
         self.bulk_queued.notified().await;
     }
@@ -337,9 +466,7 @@ impl Orders for Link<'_> {
         Ok((supplied, supplier))
     }
 
-    fn handle_sent(&self, bytes: usize, supplied: &Supplied) {
-        let _ =
-            self.express_lead_bytes.fetch_update(Relaxed, Relaxed, |lead| Some(lead.saturating_sub(bytes)));
+    fn handle_sent(&self, supplied: &Supplied) {
         if supplied.lacked {
             self.lacked.notify_one();
         }
@@ -349,5 +476,6 @@ impl Orders for Link<'_> {
 impl Drop for Link<'_> {
     fn drop(&mut self) {
         self.shared.tell(Input::Disconnected(self.id));
+        self.shared.meter.hear_hold(self.id.peer, false);
     }
 }

@@ -59,6 +59,18 @@ pub enum Request {
     Coming,
     /// A [`Parcel`] that must not wait for the bulk lane.
     Express(Bytes),
+    /// Like `Blobs`, in [`super::shorthand`].
+    Short(Class, Vec<Ask>),
+    /// I cannot complete these of your short asks.
+    Unclear(Class, Vec<Ticket>),
+    /// In answer to that.
+    InFull(Class, Vec<(Ticket, Ask)>),
+    /// Whether a [rule](crate::metered) keeps all content off this link. What has been asked for is answered afterwards.
+    Hold(bool),
+    /// What you have sent me was for these folders and users.
+    Receipt(crate::metered::Receipt),
+    /// You may [squeeze](super::consent) text with this [`hawser_squeeze::VERSION`], or with none any more.
+    Squeeze(Option<u8>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +128,9 @@ pub struct Parcel {
     /// A bit for each of those streams that has ended, and begins anew if it is used again.
     #[serde(with = "Added::<4302>")]
     pub ended: u8,
+    /// The text continues neither of the two, but one of [`hawser_squeeze`].
+    #[serde(with = "Added::<4342>")]
+    pub is_squeezed: bool,
 }
 
 /// An answer without the new bytes of its delta.

@@ -30,7 +30,7 @@ impl Wan {
     /// For the gateway. Never returns.
     pub(crate) async fn watch_for_missing(&self) {
         let (site, opened) = (&self.0.site, Instant::now());
-        let (mut pause, mut last, mut reported) = (PAUSE, Default::default(), 0);
+        let (mut pause, mut last, mut reported) = (PAUSE, Versions::new(), 0);
         let inherited = block_in_place(|| self.doubted_of_other_members());
         loop {
             let (began, rows) = (Instant::now(), site.view());
@@ -56,13 +56,28 @@ impl Wan {
             if !damaged.is_empty() && self.contact().await.is_some_and(|it| !it.connected.is_empty()) {
                 let lost = self.held_nowhere(damaged.clone(), opened).await;
                 site.report_missing(&Vec::from_iter(lost.iter().map(|(seen, _)| seen.object))).await;
+                for &(seen, content) in lost.iter().take_while(|_| site.view().tree().is_primary()) {
+                    site.disown(seen, content).await;
+                }
                 self.say_absent(&lost).await;
             }
+            self.land_those_here(&block_in_place(|| self.perhaps_mended(&last, &damaged))).await;
             let due = [doubted, damaged].concat();
             let is_asking = !due.is_empty() && due == last && opened.elapsed() > 2 * LINKS_OPEN_IN;
             (pause, last) = (if is_asking { LONGEST_PAUSE.min(pause + PAUSE) } else { PAUSE }, due);
             tokio::time::sleep(pause.max(rest)).await;
         }
+    }
+
+    /// At the primary, the versions that it shows and has disowned, but for those that are still `damaged`.
+    /// One that lies under a newer version is not called missing, and is known only from having been `suspect`.
+    fn perhaps_mended(&self, suspect: &[(Seen, Content)], damaged: &[(Seen, Content)]) -> Versions {
+        let rows = self.0.site.view();
+        let view = rows.tree();
+        let versions =
+            suspect.iter().copied().chain(view.missing_versions()).take_while(|_| view.is_primary());
+        let disowned = versions.filter(|(seen, _)| view.has_landed(*seen) && !view.is_stored(*seen));
+        disowned.filter(|version| !damaged.contains(version)).take(MAX_BATCH).collect()
     }
 
     fn doubted_of_other_members(&self) -> HashSet<Seen> {

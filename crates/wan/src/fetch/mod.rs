@@ -6,15 +6,18 @@
 
 mod backlog;
 mod class;
+mod consent;
 mod crew;
 mod driver;
 mod fresh;
 mod gears;
+mod haul;
 pub(crate) mod history;
 pub(crate) mod hurry;
 mod job;
 mod land;
 mod link;
+mod log_first;
 mod message;
 pub(crate) mod missing;
 mod parcel;
@@ -24,6 +27,7 @@ mod puller;
 mod queue;
 mod rebuild;
 pub(crate) mod recall;
+mod shorthand;
 mod supply;
 mod sweep;
 #[cfg(test)]
@@ -43,6 +47,7 @@ use hawser_tree::Event;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::hubs::Plan;
+use crate::metered::Meter;
 use class::ByClass;
 use driver::{Driver, Input, LinkId};
 pub use puller::Recalled;
@@ -51,7 +56,13 @@ pub use puller::Recalled;
 const MAX_INPUTS: usize = 256;
 
 /// How many batches of answers, from all links' bulk lanes, may be being rebuilt or waiting for the disk.
-const MAX_UNSTORED: usize = 32;
+const MAX_UNSTORED: usize = 96;
+
+/// How many links may compress fresh saves against megabytes of earlier ones. An office sends those to every other office.
+const LARGE_EXPRESS_STREAMS: usize = 4;
+
+/// Likewise for all other content, at up to 30 MB for each maker. Links between a slow site and its hub are not counted.
+const LARGE_BULK_STREAMS: usize = 4;
 
 /// Why a link's content traffic ended.
 #[derive(Debug, thiserror::Error)]
@@ -72,31 +83,40 @@ pub struct Fetcher(Arc<Shared>);
 
 struct Shared {
     site: Site,
+    meter: Arc<Meter>,
     inputs: mpsc::UnboundedSender<Input>,
     inbox: tokio::sync::Mutex<mpsc::UnboundedReceiver<Input>>,
     /// For inputs from this site.
     room: Arc<Semaphore>,
     unstored: Arc<Semaphore>,
     pool: crew::Pool,
+    /// See [`LARGE_EXPRESS_STREAMS`].
+    large_express: Semaphore,
+    large_bulk: Semaphore,
     /// Ticks whenever content has landed here.
     landed: watch::Sender<()>,
     workshop: Arc<patch::Workshop>,
+    plan: parking_lot::Mutex<Plan>,
     is_seeking: AtomicBool,
     began: Instant,
 }
 
 impl Fetcher {
-    pub fn new(site: Site) -> Self {
+    pub(crate) fn new(site: Site, meter: Arc<Meter>) -> Self {
         let (inputs, inbox) = mpsc::unbounded_channel();
         Self(Arc::new(Shared {
             workshop: patch::Workshop::new(site.content().without_waiting()),
             site,
+            meter,
             inputs,
             inbox: inbox.into(),
             room: Semaphore::new(MAX_INPUTS).into(),
             unstored: Semaphore::new(MAX_UNSTORED).into(),
             pool: crew::Pool::default(),
+            large_express: Semaphore::new(LARGE_EXPRESS_STREAMS),
+            large_bulk: Semaphore::new(LARGE_BULK_STREAMS),
             landed: watch::Sender::new(()),
+            plan: Default::default(),
             is_seeking: false.into(),
             began: Instant::now(),
         }))
@@ -113,13 +133,13 @@ impl Fetcher {
             sender
         });
         let (rebuilds, to_rebuild) = mpsc::unbounded_channel();
-        let driver = Driver::new(self.0.site.clone(), arrivals, rebuilds, horizon);
+        let driver = Driver::new(self.0.site.clone(), self.0.meter.clone(), arrivals, rebuilds, horizon);
         tokio::join!(self.watch(changes), self.pull(driver), patch::rebuild_all(&self.0, to_rebuild));
     }
 
-    /// Makes the patches that the primary will want, whenever `is_cut_off`. Never returns.
+    /// Makes the patches that absent sites will want, or the primary whenever `is_cut_off`. Never returns.
     pub async fn prepare(&self, is_cut_off: impl Fn() -> bool) {
-        patch::prepare_while_cut_off(&self.0.site, &self.0.workshop, is_cut_off).await;
+        patch::prepare(&self.0.site, &self.0.workshop, &self.0.plan, is_cut_off).await;
     }
 
     /// Fetches from and supplies `peer`, until the link ends.
@@ -129,7 +149,13 @@ impl Fetcher {
 
     /// Says whom to ask from now on.
     pub fn follow(&self, plan: Plan) {
+        *self.0.plan.lock() = plan.clone();
         self.0.tell(Input::Plan(plan));
+    }
+
+    /// Whether this site's link is under a budget just now.
+    pub fn has_budget(&self) -> bool {
+        self.0.meter.standing().borrow().budget().is_some()
     }
 
     /// See [`puller::Puller::is_seeking`].

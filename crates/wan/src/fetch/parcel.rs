@@ -6,12 +6,15 @@ use std::mem::take;
 use bytes::Bytes;
 use hawser_content::{Blob, Hint, Nameless, Store};
 use hawser_model::codec;
+use hawser_squeeze::{Restorer, Squeezer};
 
 use super::FetchError;
 use super::class::Way;
 use super::crew::giving_way;
 use super::message::{Answer, MAX_MESSAGE_BYTES, Outline, Parcel, Texture, Ticket};
-use crate::log::wire::compress::{EXPRESS, LIGHT, Packer, REPEATS, STRONG, STRONG_START, Strength, Unpacker};
+use crate::log::wire::compress::{
+    EXPRESS, LEAN, LIGHT, Packer, REPEATS, STRONG, STRONG_START, Strength, Unpacker,
+};
 
 /// A parcel is closed at about this many bytes before compression, so that what is asked for next
 /// need not wait long.
@@ -39,6 +42,8 @@ const AS_STORED_FROM_BYTES: usize = 6 << 10;
 /// How much time a parcel is given.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effort {
+    /// Like the next, but the receiver spends as much on it. See [`super::consent`].
+    Squeezed,
     Strong,
     /// Of zstd. Deltas are made in haste.
     Level(i32),
@@ -58,6 +63,9 @@ enum Stream {
 /// By [`Stream`], the most that each may ask of the receiver.
 const STRENGTHS: [Strength; 4] = [LIGHT, STRONG, Strength::quick(1), REPEATS];
 
+/// The bit in [`Parcel::ended`] for the stream of squeezed text.
+const SQUEEZED: u8 = 1 << STRENGTHS.len();
+
 impl Stream {
     /// By [`Texture`].
     fn for_new_bytes(is_quick: bool) -> [Self; 2] {
@@ -68,12 +76,15 @@ impl Stream {
 pub struct Parceller {
     /// Whether its text is compressed only with time that nothing else wants.
     pub gives_way: bool,
+    /// Whether its streams are to take little memory, and so remember little of earlier parcels.
+    pub is_lean: bool,
     way: Way,
     maker: u8,
     effort: Effort,
     most_bytes: usize,
     /// Each made at first use, since it takes megabytes.
     streams: [Option<(Strength, Packer)>; STRENGTHS.len()],
+    squeezer: Option<Squeezer>,
     /// See [`Parcel::ended`].
     ended: u8,
     /// The bytes of its parcels since it last rested.
@@ -98,11 +109,13 @@ impl Parceller {
         let (effort, most_bytes) = (Effort::Strong, PARCEL_BYTES);
         Self {
             gives_way: false,
+            is_lean: false,
             way,
             maker,
             effort,
             most_bytes,
             streams,
+            squeezer: None,
             ended,
             packed_bytes,
             last_ticket,
@@ -149,7 +162,7 @@ impl Parceller {
         let prefers_stored = self.effort == Effort::Least && blob.len() >= AS_STORED_FROM_BYTES;
         let described = match self.effort {
             _ if prefers_stored && hint.is_none() => None,
-            Effort::Strong => store.describe(&blob, hint).ok(),
+            Effort::Squeezed | Effort::Strong => store.describe(&blob, hint).ok(),
             _ => store.describe_in_haste(&blob, hint).ok(),
         };
         self.open.described_bytes += blob.plain_bytes();
@@ -194,14 +207,17 @@ impl Parceller {
         self.packed_bytes += plain;
         let (is_quick, strength) = match self.effort {
             _ if self.way == Way::Express => (true, EXPRESS),
-            Effort::Strong => (false, if self.is_large() { STRONG } else { STRONG_START }),
+            Effort::Squeezed | Effort::Strong => (false, if self.is_large() { STRONG } else { STRONG_START }),
             Effort::Level(level) => (true, Strength::quick(level)),
             Effort::Least => (true, Strength::quick(2)),
         };
         let outlines = if outlines.is_empty() { Vec::new() } else { codec::encode(&outlines) };
         let [for_text, for_noise] = Stream::for_new_bytes(is_quick);
         let outlines = self.pack(Stream::Outlines, LIGHT, outlines)?;
+        let is_squeezed =
+            self.effort == Effort::Squeezed && !self.is_lean && self.is_large() && !text.is_empty();
         let text = match self.gives_way && !text.is_empty() {
+            _ if is_squeezed => self.squeeze(&text),
             true => giving_way(|| self.pack(for_text, strength, text))?,
             false => self.pack(for_text, strength, text)?,
         };
@@ -209,17 +225,29 @@ impl Parceller {
         let [text, noise] = new.each_ref().map(Bytes::len);
         tracing::trace!(way = ?self.way, is_quick, plain, outlines = outlines.len(), text, noise, "parcel");
         let (maker, ended) = (self.maker, take(&mut self.ended));
-        Ok(codec::encode(&Parcel { outlines, new, is_quick, stored, maker, ended }))
+        Ok(codec::encode(&Parcel { outlines, new, is_quick, stored, maker, ended, is_squeezed }))
     }
 
     /// Ends its streams, to free their memory. Returns a parcel that has the receiver do the same.
     pub fn rest(&mut self) -> io::Result<Vec<u8>> {
-        (self.streams, self.packed_bytes) = Default::default();
-        self.ended = (1 << STRENGTHS.len()) - 1;
+        (self.streams, self.squeezer, self.packed_bytes) = Default::default();
+        self.ended = 2 * SQUEEZED - 1;
         self.close()
     }
 
+    /// It takes the memory of the strong stream, which ends.
+    fn squeeze(&mut self, text: &[u8]) -> Bytes {
+        let strong = Stream::StrongText as usize;
+        self.ended |= u8::from(self.streams[strong].take().is_some()) << strong;
+        self.squeezer.get_or_insert_default().squeeze(text).into()
+    }
+
     fn pack(&mut self, stream: Stream, strength: Strength, plain: Vec<u8>) -> io::Result<Bytes> {
+        let strength = match self.way {
+            _ if !self.is_lean => strength,
+            Way::Express => LEAN,
+            Way::Bulk => strength.modest(),
+        };
         match &mut self.streams[stream as usize] {
             _ if plain.is_empty() => Ok(Bytes::new()),
             Some((its, packer)) if *its == strength => packer.pack(&[plain]),
@@ -236,24 +264,44 @@ pub struct Opener {
     makers: [FromMaker; MAX_MAKERS],
 }
 
+/// The other end of one maker's streams.
 #[derive(Default)]
-struct FromMaker {
+pub struct FromMaker {
     streams: [Option<Unpacker>; STRENGTHS.len()],
+    restorer: Option<Restorer>,
     last_ticket: Ticket,
 }
 
 impl Opener {
     pub fn open(&mut self, message: &[u8]) -> Result<Vec<(Ticket, Answer)>, FetchError> {
-        let refuse = |why: &str| FetchError::from(io::Error::other(format!("a parcel {why}")));
+        let parcel = Parcel::from_message(message)?;
+        self.makers[usize::from(parcel.maker)].open(parcel)
+    }
+}
+
+fn refuse(why: &str) -> FetchError {
+    io::Error::other(format!("a parcel {why}")).into()
+}
+
+impl Parcel {
+    /// Its maker is below [`MAX_MAKERS`].
+    pub fn from_message(message: &[u8]) -> Result<Self, FetchError> {
         if message.len() > MAX_MESSAGE_BYTES {
             return Err(refuse("is too long"));
         }
-        let Parcel { outlines, new: [text, noise], is_quick, stored, maker, ended } = codec::decode(message)?;
-        let from = self.makers.get_mut(usize::from(maker)).ok_or_else(|| refuse("is from no maker"))?;
-        for (number, stream) in from.streams.iter_mut().enumerate() {
+        let parcel: Self = codec::decode(message)?;
+        (usize::from(parcel.maker) < MAX_MAKERS).then_some(parcel).ok_or_else(|| refuse("is from no maker"))
+    }
+}
+
+impl FromMaker {
+    pub fn open(&mut self, parcel: Parcel) -> Result<Vec<(Ticket, Answer)>, FetchError> {
+        let Parcel { outlines, new: [text, noise], is_quick, stored, ended, is_squeezed, .. } = parcel;
+        self.restorer.take_if(|_| ended & SQUEEZED != 0);
+        for (number, stream) in self.streams.iter_mut().enumerate() {
             stream.take_if(|_| ended >> number & 1 == 1);
         }
-        let outlines: Vec<Outline> = match from.unpack(Stream::Outlines, &outlines)? {
+        let outlines: Vec<Outline> = match self.unpack(Stream::Outlines, &outlines)? {
             plain if plain.is_empty() => Vec::new(),
             plain => codec::decode(&plain)?,
         };
@@ -261,22 +309,26 @@ impl Opener {
             return Err(refuse("has too many answers"));
         }
         let [for_text, for_noise] = Stream::for_new_bytes(is_quick);
-        let new = [from.unpack(for_text, &text)?, from.unpack(for_noise, &noise)?];
+        let text = if is_squeezed { self.restore(&text)? } else { self.unpack(for_text, &text)? };
+        let new = [text, self.unpack(for_noise, &noise)?];
         let (mut new, mut answers) = (new.each_ref().map(Vec::as_slice), Vec::new());
         for Outline { distance, mut answer, new: (texture, length) } in outlines {
             let bytes = new[texture as usize].split_off(..length).ok_or_else(|| refuse("is cut short"))?;
             if let Answer::Described(described) = &mut answer {
                 described.delta.new = bytes.to_vec();
             }
-            from.last_ticket = Ticket(from.last_ticket.0.wrapping_add_signed(distance));
-            answers.push((from.last_ticket, answer));
+            self.last_ticket = Ticket(self.last_ticket.0.wrapping_add_signed(distance));
+            answers.push((self.last_ticket, answer));
         }
         answers.extend(stored.into_iter().map(|(ticket, blob)| (ticket, Answer::Stored(blob))));
         Ok(answers)
     }
-}
 
-impl FromMaker {
+    fn restore(&mut self, squeezed: &[u8]) -> Result<Vec<u8>, FetchError> {
+        let text = self.restorer.get_or_insert_default().restore(squeezed, MAX_MESSAGE_BYTES);
+        text.map(Vec::from).ok_or_else(|| refuse("has text that cannot be restored"))
+    }
+
     fn unpack(&mut self, stream: Stream, packed: &[u8]) -> io::Result<Vec<u8>> {
         let unpacker = match &mut self.streams[stream as usize] {
             _ if packed.is_empty() => return Ok(Vec::new()),
@@ -304,6 +356,34 @@ mod tests {
     }
 
     #[test]
+    fn squeezed_text_is_smaller_and_is_understood_among_other_efforts_and_rests() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(dir.path(), Default::default()).unwrap();
+        let (mut parceller, mut opener, mut bytes) =
+            (Parceller::new(Way::Bulk, 0), Opener::default(), [0, 0]);
+        for number in 0..40u32 {
+            let point =
+                |n: u32| format!("#{n}=POINT({},{});\n", n.wrapping_pow(7) % 9973, n.wrapping_pow(9) % 997);
+            let text = String::from_iter((1000 * number..1000 * (number + 1)).map(point));
+            let id = store.save(&text.as_bytes()[..16 << 10]).unwrap().content.into();
+            if number == 23 {
+                assert!(opener.open(&parceller.rest().unwrap()).unwrap().is_empty());
+                assert!(opener.makers[0].restorer.is_none());
+            }
+            let turn = number as usize / 5 % 2;
+            parceller.set([Effort::Strong, Effort::Squeezed][turn], PARCEL_BYTES);
+            parceller.add_blob(&store, Ticket(number), store.get(id).unwrap(), None);
+            let message = parceller.close().unwrap();
+            bytes[turn] += message.len();
+            let (_, Answer::Described(described)) = opener.open(&message).unwrap().remove(0) else {
+                panic!()
+            };
+            store.reconstruct(id, &described, None).unwrap();
+        }
+        assert!(bytes[1] < bytes[0] * 9 / 10, "{bytes:?}");
+    }
+
+    #[test]
     fn makers_that_change_their_effort_and_rest_are_still_understood() {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::open(dir.path(), Default::default()).unwrap();
@@ -322,6 +402,7 @@ mod tests {
                 assert!(opener.makers[number % 5 / 4].streams.iter().all(Option::is_none));
             }
             parceller.set(effort, PARCEL_BYTES);
+            parceller.is_lean = number % 3 == 0;
             parceller.gives_way = number % 2 == 0;
             parceller.add_blob(&store, ticket, blob.clone(), None);
             let message = parceller.close().unwrap();

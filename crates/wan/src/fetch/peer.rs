@@ -1,13 +1,14 @@
 //! What has been asked of one peer, and what is waiting to be.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use hawser_content::BlobId;
 
-use super::class::{ByClass, Class, Order};
+use super::class::{ByClass, Class, Order, Way};
 use super::job::Key;
 use super::message::{Ask, FileTag, MAX_ASKS, Ticket};
+use crate::hubs::Rank;
 
 /// The bytes that one file may have asked for and not received. They are counted before compression and deltas,
 /// which can be a hundredth of that on the wire. So the window grows to what has come in about the last second.
@@ -28,11 +29,12 @@ pub struct Peer {
     /// The jobs that may have something to ask of it, by turn.
     pub ready: ByClass<BTreeSet<(u64, Key)>>,
     pub is_silent: bool,
-    /// When it last answered or said that it would, and when it last answered.
+    /// When it last answered or said that it would, and when it last answered in bulk. Fresh saves never stop in a large fleet.
     pub heard_at: Duration,
     pub answered_at: Duration,
     asked: HashMap<Ticket, (Ask, Class, u64)>,
-    asked_ids: HashSet<BlobId>,
+    /// Each with the rank by which it may be kept waiting.
+    asked_ids: HashMap<BlobId, Rank>,
     /// For each file whose asks were withdrawn, the first ticket after that.
     withdrawn: HashMap<FileTag, Ticket>,
     doublings: u32,
@@ -69,7 +71,11 @@ impl Peer {
     }
 
     pub fn has_been_asked(&self, id: BlobId) -> bool {
-        self.asked_ids.contains(&id)
+        self.asked_ids.contains_key(&id)
+    }
+
+    pub fn rank_of_ask(&self, id: BlobId) -> Option<Rank> {
+        self.asked_ids.get(&id).copied()
     }
 
     #[cfg(test)]
@@ -83,7 +89,7 @@ impl Peer {
             self.heard_at = now;
             self.withdrawn.clear();
         }
-        self.asked_ids.insert(ask.id);
+        self.asked_ids.insert(ask.id, ask.relayed.map_or(Rank::FIRST, |relayed| relayed.rank));
         self.asked.insert(self.next_ticket.take(), (ask, class, bytes));
         self.load[class].asks += 1;
         self.load[class].bytes += bytes;
@@ -98,7 +104,10 @@ impl Peer {
         let (earlier, at) = self.lately;
         self.lately = (earlier * (-now.saturating_sub(at).as_secs_f64()).exp() + bytes as f64, now);
         self.doublings = MAX_DOUBLINGS.min(self.doublings + u32::from(self.is_silent));
-        (self.heard_at, self.answered_at, self.is_silent) = (now, now, false);
+        (self.heard_at, self.is_silent) = (now, false);
+        if class.way() == Way::Bulk {
+            self.answered_at = now;
+        }
         Some(ask)
     }
 

@@ -1,7 +1,7 @@
 //! The order in which one peer's asks are answered. It is chosen as late as possible, so the peer
 //! can ask far ahead without putting anything in the way of what it asks for next.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use hawser_content::{Blob, Hint};
 
@@ -47,6 +47,10 @@ pub struct AskQueue {
     /// How many of those in the queue have their blob with them.
     found: usize,
     arrivals: u64,
+    /// The asks that have yet to be sent in full.
+    unclear: HashSet<Ticket>,
+    /// It gives out nothing for now.
+    pub is_shut: bool,
 }
 
 #[derive(Default)]
@@ -61,15 +65,40 @@ struct Line {
 
 impl AskQueue {
     pub fn push(&mut self, class: Class, asks: Vec<Ask>) -> Result<(), FetchError> {
+        self.push_some(class, asks.into_iter().map(Some).collect()).map(drop)
+    }
+
+    /// Returns the tickets of those that are unclear.
+    pub fn push_some(&mut self, class: Class, asks: Vec<Option<Ask>>) -> Result<Vec<Ticket>, FetchError> {
         self.unanswered += asks.len();
-        let bounded = asks.iter().all(|ask| ask.hint.as_ref().is_none_or(Hint::is_bounded));
-        if self.unanswered > MAX_ASKS * Class::ALL.len() || !bounded {
+        if self.unanswered > MAX_ASKS * Class::ALL.len() {
             return Err(FetchError::TooManyAsks);
         }
+        let mut unclear = Vec::new();
         for ask in asks {
             let ticket = self.next_ticket.take();
-            self.put_back(Pending { ticket, class, ask, search: Search::NotBegun });
+            match ask {
+                Some(ask) => self.take_in(ticket, class, ask)?,
+                None => unclear.push(ticket),
+            }
         }
+        self.unclear.extend(&unclear);
+        Ok(unclear)
+    }
+
+    /// Takes asks that had been unclear.
+    pub fn clarify(&mut self, class: Class, asks: Vec<(Ticket, Ask)>) -> Result<(), FetchError> {
+        asks.into_iter().try_for_each(|(ticket, ask)| match self.unclear.remove(&ticket) {
+            true => self.take_in(ticket, class, ask),
+            false => Err(FetchError::TooManyAsks),
+        })
+    }
+
+    fn take_in(&mut self, ticket: Ticket, class: Class, ask: Ask) -> Result<(), FetchError> {
+        if !ask.hint.as_ref().is_none_or(Hint::is_bounded) {
+            return Err(FetchError::TooManyAsks);
+        }
+        self.put_back(Pending { ticket, class, ask, search: Search::NotBegun });
         Ok(())
     }
 
@@ -84,9 +113,13 @@ impl AskQueue {
         self.arrivals += 1;
         self.found += usize::from(pending.is_found());
         let place = match class.order() {
-            Order::OldestFirst => (0, self.arrivals),
+            // It weighs nothing, and work or further asks wait for it.
+            _ if pending.ask.wish.is_some() || matches!(pending.search, Search::Offered(_)) => {
+                (0, self.arrivals)
+            }
+            Order::OldestFirst => (1, self.arrivals),
             Order::InTurn => {
-                let current = line.waiting.first_key_value().map_or(0, |(&(round, _), _)| round);
+                let current = line.waiting.range((1, 0)..).next().map_or(1, |(&(round, _), _)| round);
                 let round = line.rounds.entry(pending.ask.file()).and_modify(|round| *round += 1);
                 (*round.or_insert(current), self.arrivals)
             }
@@ -122,13 +155,17 @@ impl AskQueue {
         self.found
     }
 
+    pub fn len(&self, way: Way) -> usize {
+        Class::ALL.into_iter().filter(|it| it.way() == way).map(|it| self.lines[it].waiting.len()).sum()
+    }
+
     pub fn is_empty(&self, way: Way) -> bool {
-        self.next_class(way).is_none()
+        self.is_shut || self.next_class(way).is_none()
     }
 
     /// The ask to answer next. It must come back to [`Self::answered`] or [`Self::put_back`].
     pub fn pop(&mut self, way: Way) -> Option<Pending> {
-        let class = self.next_class(way)?;
+        let class = self.next_class(way).filter(|_| !self.is_shut)?;
         let line = &mut self.lines[class];
         let ((round, _), pending) = line.waiting.pop_first()?;
         if line.rounds.get(&pending.ask.file()) == Some(&round) {
@@ -194,6 +231,16 @@ mod tests {
         assert_eq!(serve(&mut queue, 4), [1, 2, 1, 2]);
         queue.hurry(tag(2));
         assert_eq!(serve(&mut queue, 66).iter().filter(|&&file| file == 1).count(), 2);
+    }
+
+    #[test]
+    fn an_unclear_ask_keeps_its_ticket_and_is_taken_in_full_once() {
+        let mut queue = AskQueue::default();
+        let ask = Ask { id: BlobId([1; 32]), part_of: None, hint: None, relayed: None, wish: None };
+        assert_eq!(queue.push_some(Class::Small, vec![None, Some(ask.clone())]).unwrap(), [Ticket(0)]);
+        queue.clarify(Class::Small, vec![(Ticket(0), ask.clone())]).unwrap();
+        assert_eq!([(); 2].map(|()| queue.pop(Way::Bulk).unwrap().ticket), [Ticket(1), Ticket(0)]);
+        assert!(queue.clarify(Class::Small, vec![(Ticket(0), ask)]).is_err());
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Turning one link's answers into checked blobs, on many threads, so that the puller only has to store them.
+//! Turning one link's answers into stored chunks and checked lists, on many threads, so that the puller only has to note them.
 //!
 //! A parcel of 48 KiB can stand for hundreds of megabytes. So answers are rebuilt in batches of bounded
 //! size, and each batch holds a permit until the puller has dealt with it.
@@ -57,6 +57,14 @@ impl Batch {
     }
 }
 
+/// If this fails, the puller tries each, and deals with the error.
+pub fn store_chunks(store: &Store, outcomes: &mut [(Ticket, Outcome)]) {
+    let _ = store.put_chunks(outcomes.iter_mut().filter_map(|(_, outcome)| match outcome {
+        Outcome::Blob(blob) => Some(blob),
+        _ => None,
+    }));
+}
+
 /// The asks that have gone out on a link and have no answer yet. The puller's windows bound them.
 #[derive(Default)]
 pub struct Unanswered {
@@ -68,6 +76,11 @@ impl Unanswered {
     /// They must reach the peer in the order in which they are noted.
     pub fn note(&mut self, asks: &[Ask]) {
         self.asks.extend(asks.iter().map(|ask| (self.next_ticket.take(), ask.clone())));
+    }
+
+    /// Those of `tickets` that are unanswered, each with its ask.
+    pub fn asks_of(&self, tickets: &[Ticket]) -> Vec<(Ticket, Ask)> {
+        tickets.iter().filter_map(|ticket| Some((*ticket, self.asks.get(ticket)?.clone()))).collect()
     }
 
     /// Pairs answers with their asks, and drops any that has none.

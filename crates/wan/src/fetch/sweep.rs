@@ -41,6 +41,11 @@ impl Sweep {
         self.patience = FIRST_PATIENCE;
     }
 
+    /// Asks for a walk, unless misses will lead to one in their own time.
+    pub fn look_over(&mut self) {
+        self.again |= self.misses == 0 && self.cursor.is_none();
+    }
+
     /// There is a new peer to ask for what has been missed.
     pub fn handle_new_source(&mut self) {
         self.again |= self.misses > 0;
@@ -56,6 +61,15 @@ impl Sweep {
 
     pub fn handle_news(&mut self) {
         self.news = true;
+    }
+
+    /// Whether a walk is under way, or about to be.
+    pub fn is_due(&self) -> bool {
+        self.cursor.is_some() || self.again
+    }
+
+    pub fn has_misses(&self) -> bool {
+        self.misses > 0
     }
 
     /// Where to go on from, if it is time to walk.

@@ -14,6 +14,11 @@ use std::sync::Arc;
 use hawser_model::SiteId;
 use serde::{Deserialize, Serialize};
 
+use super::LARGE_FLEET;
+
+/// See [`Plan::source_after`].
+const DETOURS: usize = 3;
+
 /// 5 Mbit/s.
 const DEAR_BELOW_RATE: u64 = 625_000;
 
@@ -85,8 +90,12 @@ impl Plan {
 
     /// Whether `author`'s content has a link to cross on which every megabyte counts.
     pub fn is_dear(&self, author: SiteId) -> bool {
-        let is_narrow = |site| self.standing(site).is_some_and(|standing| standing.rate < DEAR_BELOW_RATE);
-        [self.me, author].into_iter().any(|site| self.is_slow(site) || is_narrow(site))
+        [self.me, author].into_iter().any(|site| self.is_slow(site) || self.is_narrow(site))
+    }
+
+    /// Whether `site` is known to have a link that is far slower than its processors.
+    pub fn is_narrow(&self, site: SiteId) -> bool {
+        self.standing(site).is_some_and(|standing| standing.rate < DEAR_BELOW_RATE)
     }
 
     /// Whether `site` is an office that is in touch with `author`.
@@ -100,7 +109,14 @@ impl Plan {
     }
 
     /// Whom to ask first.
+    #[cfg(test)]
     pub fn source(&self, author: SiteId, spread: Spread) -> Option<SiteId> {
+        self.source_after(0, author, spread)
+    }
+
+    /// Whom to ask. Among many offices, one whose first `failures` sources lacked a file asks their neighbours in the tree. If all turned
+    /// to the primary, they would fill the link that the whole tree hangs on.
+    pub fn source_after(&self, failures: usize, author: SiteId, spread: Spread) -> Option<SiteId> {
         if self.own.is_slow {
             let is_only_link = |hub: &SiteId| !self.reaches(*hub, author) && self.peers.contains_key(&author);
             return self.own.hub.map(|hub| if is_only_link(&hub) { author } else { hub });
@@ -118,6 +134,9 @@ impl Plan {
         let parent = match (before.len(), spread) {
             (0, _) => return root,
             (_, Spread::Star) | (1, _) => 0,
+            (place, Spread::Tree) if self.peers.len() > LARGE_FLEET && failures <= DETOURS => {
+                (place / 2).saturating_sub(failures)
+            }
             (place, Spread::Tree) => place / 2,
             (place, Spread::Chain) => place - 1,
         };

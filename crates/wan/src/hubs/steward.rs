@@ -3,17 +3,18 @@
 use std::time::{Duration, Instant};
 
 use hawser_model::SiteId;
-use hawser_net::Links;
+use hawser_net::{Appetite, Links};
 use hawser_site::Site;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::{Hubs, Message, Plan, TICK};
+use super::{Hubs, Message, Plan, Sources, TICK};
 use crate::fetch::Fetcher;
 use crate::wait::mark::Marks;
 
 /// When many links open at once, what they change is told together.
 const LEAST_PAUSE: Duration = Duration::from_millis(50);
+const PAUSE_FOR_EACH_LINK: Duration = Duration::from_millis(4);
 
 pub(crate) struct Steward {
     hubs: Mutex<Hubs>,
@@ -34,10 +35,6 @@ impl Steward {
         Linked(self, peer)
     }
 
-    pub(crate) fn is_slow(&self) -> bool {
-        self.hubs.lock().plan().own.is_slow
-    }
-
     /// Never returns.
     pub(crate) async fn run(&self, site: &Site, links: &Links, marks: &Marks, fetcher: &Fetcher) {
         let (mut plan, mut next_reading) = (Plan::default(), Instant::now());
@@ -53,6 +50,7 @@ impl Steward {
                         rows.tree().primary(),
                         rows.tree().members().iter().map(|it| it.id).collect(),
                     );
+                    hubs.handle_budget(fetcher.has_budget());
                     hubs.handle_traffic(self.began.elapsed(), &traffic);
                 }
                 let actions = hubs.poll();
@@ -61,20 +59,29 @@ impl Steward {
                         hubs.handle_unsent(peer);
                     }
                 }
-                let needless = if fetcher.is_seeking() { Default::default() } else { actions.needless };
+                let (needless, appetite) = match fetcher.is_seeking() {
+                    true => (Default::default(), Appetite::All),
+                    false => (actions.needless, actions.appetite),
+                };
                 links.set_needless(&needless, actions.close_after);
+                links.set_appetite(appetite);
                 if plan != *hubs.plan() {
                     plan = hubs.plan().clone();
                     fetcher.follow(plan.clone());
+                    marks.follow(plan.clone());
                 }
             }
             let own = &plan.own;
             if (before.is_slow, before.hub) != (own.is_slow, own.hub) {
                 tracing::info!(slow = own.is_slow, hub = ?own.hub, kbit_s = own.rate / 125, "this site's role has changed");
             }
-            tokio::time::sleep(LEAST_PAUSE).await;
+            tokio::time::sleep(LEAST_PAUSE.max(PAUSE_FOR_EACH_LINK * traffic.len() as u32).min(TICK)).await;
             let _ = tokio::time::timeout_at(next_reading.into(), self.stirred.notified()).await;
         }
+    }
+
+    pub(crate) fn sources(&self) -> Sources {
+        self.hubs.lock().sources()
     }
 
     fn tell(&self, news: impl FnOnce(&mut Hubs)) {

@@ -222,6 +222,39 @@ fn a_vessels_file_leaves_it_once_and_it_keeps_few_links() {
 }
 
 #[test]
+fn in_a_large_fleet_nobody_feeds_many_and_nobody_is_far_from_the_primary() {
+    for (offices, most_fed, most_hops) in [(14, 19, 1), (70, 12, 3)] {
+        let mut fleet = Fleet::new(&[(OFFICE, offices), (GEOSTATIONARY, offices * 3 / 7)], offices);
+        fleet.run(15);
+        let feeder = |at: usize| fleet.sites[at].hubs.sources().feeder.map_or(PRIMARY, |it| it.0 as usize);
+        for at in 0..fleet.sites.len() {
+            assert!((1..fleet.sites.len()).filter(|&fed| feeder(fed) == at).count() <= most_fed);
+            assert_eq!((0..most_hops).fold(at, |at, _| feeder(at)), PRIMARY);
+        }
+    }
+}
+
+#[test]
+fn a_large_fleets_primary_stays_an_office_and_one_fast_office_is_not_everybodys_hub() {
+    for odd in [(PRIMARY, TRICKLE), (5, Kind(1000 * MBIT, 1000 * MBIT, 90))] {
+        let mut fleet = Fleet::new(&[(OFFICE, 30)], 1);
+        fleet.sites[odd.0].kind = odd.1;
+        fleet.run(40);
+        assert!(fleet.slow().len() < 3 && !fleet.standing(PRIMARY).is_slow, "{:?}", fleet.slow());
+    }
+}
+
+#[test]
+fn offices_whose_sources_fail_them_do_not_all_turn_to_one() {
+    let mut fleet = Fleet::new(&[(OFFICE, 40)], 1);
+    fleet.run(1);
+    let source =
+        |at: usize, failures| fleet.sites[at].hubs.plan().source_after(failures, id(1), Spread::Tree);
+    assert!((2..40).filter(|&at| source(at, 1) != source(at, 0)).count() >= 37);
+    assert!((2..40).filter(|&at| source(at, 1) == Some(id(PRIMARY))).count() <= 3);
+}
+
+#[test]
 fn a_vessel_in_low_orbit_is_found_out_by_its_uplink_though_it_is_nearer_than_the_offices() {
     // Each author has the offices in another order.
     for (offices, author) in [(2, 0), (2, 1), (6, 0), (6, 1), (6, 2), (6, 3)] {
@@ -331,4 +364,58 @@ fn a_thousand_sites_form_a_shallow_tree_with_the_vessels_spread_over_it() {
     (0..1000).filter_map(|at| fleet.source(at)).for_each(|source| fed[source] += 1);
     assert!(fed[..700].iter().max() <= Some(&6) && fed[700..999].iter().max() == Some(&0) && fed[999] == 1);
     assert!(fleet.sites[700..].iter().all(|vessel| vessel.needless.len() == 997));
+}
+
+#[test]
+fn an_office_does_not_tell_a_hundred_peers_of_each_link_that_opens() {
+    let mut hubs = Hubs::new(id(0));
+    hubs.handle_members(id(0), (0..100).map(id).collect());
+    let mut told = BTreeMap::<SiteId, Vec<Message>>::new();
+    for step in 1..200 {
+        hubs.handle_traffic(Duration::from_millis(50 * step as u64), &BTreeMap::new());
+        if step < 100 {
+            hubs.handle_connected(id(step));
+        }
+        hubs.poll().messages.into_iter().for_each(|(to, message)| told.entry(to).or_default().push(message));
+    }
+    let last = Message::Standing(hubs.plan().own.clone());
+    assert!(told.len() == 99 && told.values().all(|all| all.last() == Some(&last)));
+    assert!(told.values().skip(MANY_PEERS).all(|all| all.len() <= 5));
+}
+
+#[test]
+fn a_vessel_looks_for_a_standby_until_it_has_one_that_is_an_office() {
+    let mut fleet = Fleet::new(&[(OFFICE, 4), (GEOSTATIONARY, 2)], 0);
+    fleet.can_meet = |low, high| high != 5 || low == 0 || low == 4;
+    fleet.run(3);
+    assert_eq!(fleet.sites[5].hubs.poll().appetite, Appetite::Standby);
+    fleet.can_meet = |low, high| high != 5 || low == 0 || low == 2;
+    fleet.run(3);
+    assert_eq!(fleet.sites[5].hubs.poll().appetite, Appetite::Sated);
+}
+
+#[test]
+fn a_busy_vessel_stays_with_its_hub_when_the_primary_returns() {
+    let mut fleet = Fleet::new(&[(OFFICE, 6), (GEOSTATIONARY, 1)], 6);
+    fleet.sites[PRIMARY].is_up = false;
+    fleet.run(35);
+    let hub = fleet.hub(6);
+    fleet.sites[PRIMARY].is_up = true;
+    fleet.run(20);
+    assert!(hub.is_some() && fleet.hub(6) == hub);
+}
+
+#[test]
+fn a_fast_link_takes_a_hub_for_as_long_as_it_has_a_budget() {
+    let (office, vessel) = (SiteId(1), SiteId(2));
+    let mut hubs = Hubs::new(vessel);
+    hubs.handle_members(office, [office, vessel].into());
+    hubs.handle_connected(office);
+    let fast = Standing { rate: 2_500_000, ..Standing::default() };
+    hubs.handle_message(Duration::ZERO, office, Message::Standing(fast.into()));
+    for (has_budget, hub) in [(false, None), (true, Some(office)), (false, None)] {
+        hubs.handle_budget(has_budget);
+        hubs.poll();
+        assert_eq!(hubs.plan().own.hub, hub);
+    }
 }

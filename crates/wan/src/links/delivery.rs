@@ -97,6 +97,7 @@ impl Wan {
         let (site, mut pause, mut patience) = (&self.0.site, FIRST_RETRY, FIRST_PATIENCE);
         mark::await_sealed(site, |draft| draft.timed).await;
         loop {
+            mark::flush_steps(site).await;
             let attempt = self.deliver_to_any(&mut patience).await;
             match &attempt {
                 Ok((site, _)) => tracing::info!(site, "delivered what these superseded nodes had saved"),
@@ -158,7 +159,8 @@ impl Wan {
         let (site, config) = (&self.0.site, &self.0.config);
         check(site, peer)?;
         let (key, authority) = (config.credentials.signing_key(), config.authority(&site.view().tree()));
-        let keys = Keys { site: &key, authority: authority.as_ref() };
+        let endorser = config.credentials.endorsing_key();
+        let keys = Keys { site: &key, endorser: endorser.as_ref(), authority: authority.as_ref() };
         let mut leftovers = Leftovers::new(Vector::default());
         let mut question = receiver.recv().await?;
         loop {

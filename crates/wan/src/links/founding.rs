@@ -4,12 +4,11 @@
 //! An earlier life is traded nothing. Told of the later one, it closes its links, takes no more changes,
 //! and [delivers](crate::links::delivery) what it has saved.
 
-use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{Added, FleetChange, Founding, SignedFounding, SiteId, codec};
-use hawser_net::{Lane, LinkClosed, Trouble};
+use hawser_model::{Added, FleetChange, Founding, Level, Release, SignedFounding, SiteId, codec};
+use hawser_net::{Lane, LinkClosed};
 use hawser_replica::Command;
 use hawser_site::Site;
 use serde::{Deserialize, Serialize};
@@ -18,20 +17,21 @@ use tokio::sync::watch;
 use crate::LinkError;
 use crate::links::twins::Twins;
 
-/// Of what gateways say to each other. 7106f08 has 0.
-const PROTOCOL: u32 = 1;
-
 /// How long a link that is refused stays open, so that the other end hears why.
 const LINGER: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
+/// Every release must be able to read it, so it never changes again.
 #[derive(Serialize, Deserialize)]
 struct Introduction {
     mine: Founding,
     yours: Option<SignedFounding>,
     cold_start: u64,
+    /// No longer written.
     #[serde(with = "Added::<5102>")]
     protocol: u32,
+    #[serde(with = "Added::<5105>")]
+    release: Option<Release>,
 }
 
 /// What the other end of a link has said that it is, once that has been accepted.
@@ -42,6 +42,10 @@ impl Said {
     pub(crate) fn channel() -> (watch::Sender<Option<Founding>>, Self) {
         let (sender, receiver) = watch::channel(None);
         (sender, Self(receiver))
+    }
+
+    pub(crate) async fn accepted(&mut self) -> Result<(), LinkClosed> {
+        self.0.wait_for(Option::is_some).await.map(drop).map_err(|_| LinkClosed)
     }
 
     /// Returns once entries may be traded with `peer`. A site that has had only one life need not say so.
@@ -57,46 +61,38 @@ impl Said {
     }
 }
 
-/// The sites that ran another release when they last introduced themselves.
-#[derive(Default)]
-pub(crate) struct OtherReleases(parking_lot::Mutex<HashSet<SiteId>>);
-
-impl OtherReleases {
-    pub(crate) fn note(&self, peer: SiteId, introduction: &Result<Founding, LinkError>) {
-        match introduction {
-            Err(LinkError::OtherRelease) => self.0.lock().insert(peer),
-            Err(LinkError::Closed(_)) => false,
-            _ => self.0.lock().remove(&peer),
-        };
-    }
-
-    /// The network knows only that such a site's links close.
-    pub(crate) fn explain(&self, peer: SiteId, trouble: &mut Trouble) {
-        if self.0.lock().contains(&peer) {
-            trouble.reason = format!("{} (when last reached, {})", trouble.reason, LinkError::OtherRelease);
-        }
-    }
-}
-
-/// The first message each way on the control lane.
+/// The first message each way on the control lane. Returns which life the other end is, and the level of their messages.
 pub(crate) async fn introduce(
     site: &Site,
     twins: &Twins,
     peer: SiteId,
     lane: &mut Lane,
-) -> Result<Founding, LinkError> {
+) -> Result<(Founding, Level), LinkError> {
+    let our_release = {
+        let rows = site.view();
+        Release { highest: rows.tree().known_level(), ..Release::THIS.at(rows.tree().level()) }
+    };
     let known = || site.view().tree().founding_of(peer);
     let ours = Introduction {
         mine: site.log().founding(),
         yours: known(),
         cold_start: site.view().cold_start(),
-        protocol: PROTOCOL,
+        protocol: 0,
+        release: Some(our_release),
     };
     lane.tx.send(codec::encode(&ours).into()).await?;
-    let Introduction { mine: theirs, yours, cold_start, protocol } = codec::decode(&lane.rx.recv().await?)?;
-    if protocol != PROTOCOL {
-        return Err(LinkError::OtherRelease);
-    }
+    let Introduction { mine: theirs, yours, cold_start, release, .. } =
+        codec::decode(&lane.rx.recv().await?)?;
+    let their_release = release.ok_or(LinkError::OtherRelease)?;
+    let Some(level) = our_release.agree(their_release) else {
+        tokio::time::sleep(LINGER).await;
+        let is_later = their_release.lowest > our_release.highest;
+        return Err(if is_later {
+            LinkError::UnknownLevel(their_release.lowest)
+        } else {
+            LinkError::OtherRelease
+        });
+    };
     if let Some(later) = yours.filter(|yours| yours.founding > site.log().founding()) {
         record(site, later).await?;
     }
@@ -105,7 +101,7 @@ pub(crate) async fn introduce(
         return Err(LinkError::Superseded);
     }
     twins.note(Instant::now(), peer, cold_start);
-    Ok(theirs)
+    Ok((theirs, level))
 }
 
 /// Tells the fleet which life this is, if it does not know. Returns false if it has a later one.
@@ -135,24 +131,4 @@ async fn record(site: &Site, founding: SignedFounding) -> Result<(), LinkError> 
     let me = site.view().tree().site();
     let found = FleetChange::Found { site: me, founding, addresses: Vec::new() };
     site.execute_remote(Command::Fleet(found)).await.map(drop).map_err(LinkError::Refused)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn another_release_is_named_until_the_site_is_upgraded() {
-        let (others, peer) = (OtherReleases::default(), SiteId(1));
-        let is_named_after = |introduction| {
-            let mut trouble = Trouble { reason: "its links close".to_owned(), seconds: 0 };
-            others.note(peer, &introduction);
-            others.explain(peer, &mut trouble);
-            trouble.reason.contains("another release")
-        };
-        assert!(!is_named_after(Err(LinkClosed.into())));
-        assert!(is_named_after(Err(LinkError::OtherRelease)));
-        assert!(is_named_after(Err(LinkClosed.into())), "the other end may hang up first");
-        assert!(!is_named_after(Ok(Founding::default())));
-    }
 }

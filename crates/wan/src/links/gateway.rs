@@ -13,13 +13,14 @@ use tokio::task::JoinSet;
 
 use crate::fetch::Fetcher;
 use crate::hubs::steward::Steward;
+use crate::links::releases::OtherReleases;
 use crate::links::twins::Twins;
-use crate::log::Trader;
+use crate::log::{Trader, previews::Previewer};
+use crate::metered::Meter;
+use crate::notices::Crier;
 use crate::wait::mark::Marks;
 use crate::{Config, Contact, LinkError, Progress, links::founding, wait::progress};
 
-/// Content that is worth relaying, and beside which a handshake with every site is little for an office.
-const BUSY_FROM_BYTES: u64 = 1 << 20;
 /// A link is usually open by then, so an earlier failure is not worth a line in the log.
 const TROUBLE_FROM_SECONDS: u64 = 5;
 
@@ -31,8 +32,12 @@ pub(crate) struct Gateway {
     pub(crate) fetcher: Fetcher,
     pub(crate) marks: Arc<Marks>,
     steward: Arc<Steward>,
+    pub(crate) crier: Arc<Crier>,
+    previewer: Arc<Previewer>,
     twins: Arc<Twins>,
-    other_releases: Arc<founding::OtherReleases>,
+    meter: Arc<Meter>,
+    max_rate: Option<std::num::NonZeroU64>,
+    other_releases: Arc<OtherReleases>,
     /// See [`Config::primary`].
     first_contact: Route,
     /// How many sealed authorities the log had brought when the exchange was given its key.
@@ -43,21 +48,36 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub(crate) fn open(site: Site, net: &Net, config: &Config, twins: Arc<Twins>) -> Self {
+    pub(crate) fn open(site: Site, net: &Net, config: &Config, twins: Arc<Twins>, meter: Arc<Meter>) -> Self {
+        meter.resume();
         let (rows, key) = (site.view(), config.credentials.signing_key());
         let view = rows.tree();
         let authority = config.authority(&view);
-        let exchange = Exchange::for_log(&rows.log(), key.clone(), authority, Duration::ZERO);
+        let exchange = Exchange::for_log(&rows.log(), key.clone(), authority, Duration::ZERO)
+            .endorsing_with(config.credentials.endorsing_key());
         distrust(&site, net);
+        let trader = Arc::new(Trader::new(site.clone(), exchange));
+        let marks = Arc::new(Marks::new(
+            site.clone(),
+            net.site(),
+            key,
+            twins.clone(),
+            meter.clone(),
+            config.inquiries.clone(),
+        ));
         Self {
             net: net.clone(),
-            links: net.open_links(config.max_rate),
-            trader: Trader::new(site.clone(), exchange).into(),
-            fetcher: Fetcher::new(site.clone()),
-            marks: Marks::new(site.clone(), net.site(), key, twins.clone()).into(),
+            links: net.open_links(meter.cap(config.max_rate)),
+            previewer: Previewer::new(trader.clone(), marks.clone()).into(),
+            trader,
+            fetcher: Fetcher::new(site.clone(), meter.clone()),
+            marks,
+            crier: Crier::new(net.site()).into(),
             steward: Steward::new(net.site()).into(),
             twins,
             other_releases: Arc::default(),
+            meter,
+            max_rate: config.max_rate,
             first_contact: config.first_contact(),
             authorities: view.sealed_authorities().len(),
             remembered: config.other_sites.clone(),
@@ -73,7 +93,9 @@ impl Gateway {
             connected: self.links.connected(),
             on_demand: self.links.spared(),
             troubles,
+            unknown_level: *self.other_releases.unknown_level.lock(),
             impasses: self.trader.impasses(),
+            meter: self.meter.reading(),
             diverged: self.trader.diverged(),
             twins: self.twins.known(Instant::now()),
             transferring: self.trader.is_transferring(),
@@ -99,7 +121,10 @@ impl Gateway {
                 self.serve_links(),
                 self.steward.run(&self.site, &self.links, &self.marks, &self.fetcher),
                 self.watch_fleet(),
+                self.crier.run(&self.marks),
+                self.previewer.run(|| !self.links.connected().is_empty()),
                 self.watch_primary(),
+                self.meter.run(&self.links, self.max_rate),
                 self.watch_for_retirement(),
                 self.fetcher.prepare(|| self.is_cut_off()),
                 self.watch_uplink()
@@ -132,15 +157,26 @@ impl Gateway {
             let (trader, marks, fetcher) = (self.trader.clone(), self.marks.clone(), self.fetcher.clone());
             let (name, twins, steward) = (self.name(peer), self.twins.clone(), self.steward.clone());
             let (site, (accepted, said)) = (self.site.clone(), founding::Said::channel());
-            let other_releases = self.other_releases.clone();
+            let (other_releases, crier) = (self.other_releases.clone(), self.crier.clone());
+            let unproven = (!other_releases.has_fitted(peer)).then(|| said.clone());
+            let (previewer, (previews, inbox)) = (self.previewer.clone(), tokio::sync::mpsc::channel(64));
+            tasks.spawn(async move { previewer.link(peer, round_trip, inbox).await });
             tasks.spawn(report(name.clone(), async move { trader.link(peer, said, round_trip, log).await }));
             tasks.spawn(report(name.clone(), async move {
                 let introduction = founding::introduce(&site, &twins, peer, &mut control).await;
                 other_releases.note(peer, &introduction);
-                accepted.send_replace(Some(introduction?));
-                marks.link(peer, control, &steward).await
+                let (founding, level) = introduction?;
+                tracing::debug!(%peer, %level, "introduced");
+                accepted.send_replace(Some(founding));
+                marks.link(peer, control, &steward, crier.link(peer, level), previews).await
             }));
             tasks.spawn(async move {
+                // Unlike entries, wants and offers are not signed, so another release might misread them.
+                if let Some(mut said) = unproven
+                    && said.accepted().await.is_err()
+                {
+                    return;
+                }
                 if let Err(error) = fetcher.link(peer, wants, bulk).await {
                     tracing::debug!(site = name, %error, "stopped trading content");
                 }
@@ -149,8 +185,12 @@ impl Gateway {
     }
 
     async fn watch_primary(&self) {
-        let (primary, mut lags) = (self.site.view().tree().primary(), false);
+        let (primary, mut lags, mut sources) = (self.site.view().tree().primary(), false, Default::default());
         loop {
+            if self.steward.sources() != sources {
+                sources = self.steward.sources();
+                self.trader.set_sources(sources);
+            }
             if self.links.lags(primary) != lags {
                 lags = !lags;
                 self.trader.set_primary_lag(lags);
@@ -184,9 +224,6 @@ impl Gateway {
         loop {
             self.links.set_routes(&self.routes());
             self.links.set_taking_turns(&self.twins.known(Instant::now()));
-            let totals = self.site.view().tree().totals();
-            let is_busy = totals.incoming_bytes.max(totals.outgoing_bytes) >= BUSY_FROM_BYTES;
-            self.links.set_busy(is_busy && !self.steward.is_slow() || self.fetcher.is_seeking());
             let now = self.contact();
             let added = |old: &[SiteId], new: &[SiteId]| -> Vec<String> {
                 new.iter().filter(|site| !old.contains(site)).map(|site| self.name(*site)).collect()

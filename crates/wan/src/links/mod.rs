@@ -3,5 +3,6 @@
 pub(crate) mod delivery;
 pub(crate) mod founding;
 pub(crate) mod gateway;
+pub(crate) mod releases;
 pub(crate) mod twins;
 pub(crate) mod uplink;

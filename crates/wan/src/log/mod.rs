@@ -2,12 +2,13 @@
 //! lanes and the site log. A new link starts from what each side holds, so any interruption resumes.
 
 mod dispatch;
+pub(crate) mod previews;
 pub(crate) mod transfer;
 pub mod wire;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use hawser_model::{SiteId, codec};
@@ -19,6 +20,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::LinkError;
+use crate::hubs::Sources;
 use crate::links::founding::Said;
 use crate::log::dispatch::{Dispatch, Portion};
 use crate::log::transfer::Inbox;
@@ -32,7 +34,7 @@ const TICK: Duration = Duration::from_millis(100);
 const AHEAD_BYTES: usize = 512 << 10;
 
 /// A batch costs a signature and a packet, several times what an entry does. So once a distant peer has
-/// all there is, what comes within this time of the last batch goes together.
+/// all there is, what comes within this time of the last batch goes together, or within twice that in a large fleet.
 const GATHER_FOR: Duration = Duration::from_millis(300);
 
 /// For a near peer it is this for each site that follows this one. So the primary's batches do not grow with the
@@ -53,6 +55,7 @@ pub(crate) struct Trader {
     dispatch: Dispatch,
     turns: Semaphore,
     followers: AtomicUsize,
+    is_large_fleet: AtomicBool,
     /// The peers with which a transfer or an audit may be needed.
     pub(crate) at_odds: watch::Sender<BTreeSet<SiteId>>,
     /// The entries that are not fresh: the exchange's horizon, and all that were here at the start.
@@ -76,6 +79,7 @@ impl Trader {
             dispatch: Dispatch::default(),
             turns: Semaphore::new(TURNS),
             followers: AtomicUsize::new(0),
+            is_large_fleet: AtomicBool::new(false),
             at_odds: watch::Sender::default(),
             transferring,
             reading,
@@ -109,6 +113,15 @@ impl Trader {
 
     pub(crate) fn set_primary_lag(&self, lags: bool) {
         self.with(|exchange, _, _| exchange.handle_primary_lag(lags));
+        self.dispatch.stir();
+    }
+
+    pub(crate) fn set_sources(&self, Sources { hub, feeder, is_large_fleet }: Sources) {
+        self.is_large_fleet.store(is_large_fleet, Relaxed);
+        self.with(|exchange, _, _| {
+            exchange.handle_hub(hub);
+            exchange.handle_feeder(feeder);
+        });
         self.dispatch.stir();
     }
 
@@ -156,7 +169,7 @@ impl Trader {
 
     fn round(&self, exchange: &mut Exchange, now: Duration, log: &Log) {
         self.dispatch.round(exchange, now, log);
-        self.followers.store(exchange.followers(), Relaxed);
+        self.followers.store(exchange.followers(log), Relaxed);
         let at_odds = exchange.rifts().chain(exchange.diverged(log)).collect();
         if *self.at_odds.borrow() != at_odds {
             self.at_odds.send_replace(at_odds);
@@ -245,7 +258,11 @@ impl Trader {
 
     fn gather_for(&self, is_far: bool) -> Duration {
         let others = self.followers.load(Relaxed).saturating_sub(1) as u32;
-        if is_far { GATHER_FOR } else { GATHER_NEAR_AT_MOST.min(others * GATHER_FOR_EACH) }
+        match is_far {
+            true if self.is_large_fleet.load(Relaxed) => 2 * GATHER_FOR,
+            true => GATHER_FOR,
+            false => GATHER_NEAR_AT_MOST.min(others * GATHER_FOR_EACH),
+        }
     }
 
     async fn receive(

@@ -13,6 +13,10 @@ const READINGS: usize = 60;
 /// A backlog that has not shrunk for this many is stalled.
 const STALLED_AFTER: usize = 15;
 
+/// An estimate needs this many readings of a shrinking backlog, or one part in this many of it gone. A link's first
+/// seconds move next to nothing.
+const EVIDENCE: usize = 20;
+
 /// One that has been there for this many is more than a file in passing.
 const LASTING_FROM: usize = 3;
 
@@ -58,7 +62,10 @@ impl Meter {
             && recent().zip(recent().skip(1)).all(|(later, earlier)| later >= earlier);
         // Names arrive before bytes, so a backlog grows before it shrinks. Only the way down counts.
         let peak = self.0.iter().enumerate().rev().max_by_key(|(_, left)| **left);
-        let seconds = peak.filter(|(_, peak)| **peak > left && !is_stalled).map(|(age, peak)| {
+        let is_telling = |&(age, &peak): &(usize, &u64)| {
+            peak > left && (age >= EVIDENCE || peak - left >= peak / EVIDENCE as u64)
+        };
+        let seconds = peak.filter(|peak| is_telling(peak) && !is_stalled).map(|(age, peak)| {
             (u128::from(left) * age as u128).div_ceil((peak - left).into()).try_into().unwrap_or(u64::MAX)
         });
         Drain { left, seconds, is_stalled }
@@ -78,7 +85,8 @@ mod tests {
     fn the_estimate_counts_from_the_peak() {
         assert_eq!(after([10, 500, 1000, 1000, 900, 800]).seconds, Some(8));
         assert_eq!(after([10, 500, 1000]).seconds, None);
-        assert_eq!(after([u64::MAX, u64::MAX, u64::MAX - 1]).seconds, Some(u64::MAX - 1));
+        assert_eq!(after([12_000_000, 11_999_980]).seconds, None);
+        assert_eq!(after((0..=20).map(|gone| u64::MAX - gone)).seconds, Some(u64::MAX - 20));
     }
 
     #[test]

@@ -9,7 +9,9 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use hawser_model::codec::{self, DecodeError};
 use hawser_model::{Content, Seen, SiteId};
@@ -22,19 +24,28 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
-use crate::hubs::{self, steward::Steward};
+use crate::hubs::{self, Plan, steward::Steward};
 use crate::links::twins::Twins;
-use crate::{LinkError, Wait};
+use crate::log::previews;
+use crate::log::wire::compress::Unpacker;
+use crate::log::wire::elastic::Elastic;
+use crate::metered::{self, Meter};
+use crate::wait::summary::{self, Inquiries};
+use crate::{LinkError, Wait, notices};
 
 /// How many copies of a question relays may make in all. A chain of sites is followed for this many
 /// hops, while in a well-connected fleet the first relay either has a link to the site or drops it.
 const COPIES: usize = 8;
+/// A site with more links than that asks only so many relays at a time, the likeliest first.
+const FEW_RELAYS: usize = 3;
 /// Messages that wait for one link. More are dropped, and the asker asks again.
-const QUEUED_MESSAGES: usize = 128;
+const QUEUED_MESSAGES: usize = 256;
 /// Questions from one link that are being answered. More are dropped likewise.
-const OPEN_QUESTIONS: usize = 64;
+const OPEN_QUESTIONS: usize = 256;
 /// Room for the mark of a fleet that has had some 50,000 leaders. Relays queue messages, so they must be small.
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// When every site waits, each is asked for much the same long mark by all others. So such messages are compressed.
+const PACKED_FROM_BYTES: usize = 200;
 const ANSWER_LIMIT: Duration = Duration::from_secs(60);
 const FIRST_RETRY: Duration = Duration::from_secs(2);
 const LAST_RETRY: Duration = Duration::from_secs(10);
@@ -52,6 +63,14 @@ pub(crate) enum Topic {
     Holds(Vec<Content>),
     /// The sites of which it has seen two copies running, as a `Vec<SiteId>`.
     Twins,
+    /// Its [`hawser_tree::Prospect`].
+    Prospect,
+    /// Like [`Self::Saved`], without the entries that wait for what it has seen early.
+    Sealed,
+    /// What its link has [carried](crate::metered::ledgers).
+    Ledgers,
+    /// Its [summary](super::summary), as a `Vec<u8>`.
+    Summary,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -74,13 +93,37 @@ enum Message {
         signature: Signature,
     },
     Hubs(hubs::Message),
+    Previews(previews::Message),
+    /// Any other, as the next part of the link's compressed stream.
+    Packed(Bytes),
+    Notices(notices::Message),
 }
 
 impl Message {
+    fn pack(&self, stream: &mut Elastic) -> std::io::Result<Bytes> {
+        let plain = codec::encode(self);
+        if plain.len() < PACKED_FROM_BYTES {
+            return Ok(plain.into());
+        }
+        Ok(codec::encode(&Self::Packed(stream.pack_without_growing(Instant::now(), &[plain])?)).into())
+    }
+
+    fn unpack(bytes: &[u8], stream: &mut Option<Unpacker>) -> Result<Self, LinkError> {
+        let packed = match Self::decode(bytes)? {
+            Self::Packed(packed) => packed,
+            plain => return Ok(plain),
+        };
+        let stream = match stream {
+            Some(stream) => stream,
+            unused => unused.insert(Unpacker::new()?),
+        };
+        Ok(Self::decode(&stream.unpack(&packed, MAX_MESSAGE_BYTES)?)?)
+    }
+
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let is_bounded = |message: &Self| match message {
             Self::Ask { path, .. } | Self::Tell { path, .. } => path.len() <= COPIES + 2,
-            Self::Waiting(_) | Self::Hubs(_) => true,
+            Self::Waiting(_) | Self::Hubs(_) | Self::Previews(_) | Self::Packed(_) | Self::Notices(_) => true,
         };
         let message = (bytes.len() <= MAX_MESSAGE_BYTES).then(|| codec::decode(bytes)).transpose()?;
         message.filter(is_bounded).ok_or_else(|| DecodeError::Malformed("it is too long".into()))
@@ -94,12 +137,25 @@ pub(crate) struct Marks {
     me: SiteId,
     key: SigningKey,
     twins: Arc<Twins>,
+    meter: Arc<Meter>,
+    inquiries: Inquiries,
     links: watch::Sender<HashMap<SiteId, mpsc::Sender<Message>>>,
+    plan: watch::Sender<Plan>,
     waits: Mutex<HashMap<SiteId, Wait>>,
     asking: Mutex<HashMap<u64, Asking>>,
 }
 
 /// Names all that this site had saved or received when this was called.
+async fn take_with_steps(site: &Site) -> Vector {
+    take(site).await;
+    let (mut positions, last) = (site.positions(), site.view().tree().last_layer());
+    while site.view().tree().first_step().is_some_and(|first| first <= last) {
+        crate::wait::next_change(&mut positions).await;
+    }
+    site.view().log().held()
+}
+
+/// Likewise, but for its work on what it has seen early.
 pub(crate) async fn take(site: &Site) -> Vector {
     // A file that was closed is saved, but it has no entry until its last handle has gone too.
     let shared = Mutex::new(HashMap::<Ino, HashSet<_>>::new());
@@ -130,10 +186,19 @@ pub(crate) async fn await_sealed(site: &Site, matter: impl Fn(&DraftInfo) -> boo
     }
 }
 
+/// Logs the work on what this site has seen early now, for those who cannot wait for other sites.
+pub(crate) async fn flush_steps(site: &Site) {
+    if site.view().tree().lead().steps > 0 {
+        let _ = site.execute_remote(hawser_replica::Command::Unwind(hawser_replica::Unwinding::Flush)).await;
+    }
+}
+
 /// What this site has to say on `topic`, encoded.
-pub(crate) async fn report(site: Site, twins: &Twins, topic: Topic) -> Vec<u8> {
+pub(crate) async fn report(site: Site, twins: &Twins, inquiries: &Inquiries, topic: Topic) -> Vec<u8> {
     match topic {
-        Topic::Saved => codec::encode(&take(&site).await),
+        Topic::Saved => codec::encode(&take_with_steps(&site).await),
+        Topic::Sealed => codec::encode(&take(&site).await),
+        Topic::Prospect => hawser_site::blocking(move || codec::encode(&site.view().log().prospect())).await,
         Topic::Lacking => {
             hawser_site::blocking(move || codec::encode(&Lacking::of(&site.view().log()))).await
         }
@@ -142,6 +207,8 @@ pub(crate) async fn report(site: Site, twins: &Twins, topic: Topic) -> Vec<u8> {
             let landed = move || Vec::from_iter(versions.into_iter().map(|it| rows.tree().has_landed(it)));
             codec::encode(&hawser_site::blocking(landed).await)
         }
+        Topic::Ledgers => codec::encode(&metered::ledgers(&site.fresh().await)),
+        Topic::Summary => codec::encode(&summary::own(inquiries).await),
         Topic::Twins => codec::encode(&twins.known(Instant::now())),
         Topic::Holds(contents) => {
             codec::encode(&join_all(contents.into_iter().map(|content| site.try_hold(content))).await)
@@ -150,16 +217,35 @@ pub(crate) async fn report(site: Site, twins: &Twins, topic: Topic) -> Vec<u8> {
 }
 
 impl Marks {
-    pub(crate) fn new(site: Site, me: SiteId, key: SigningKey, twins: Arc<Twins>) -> Self {
+    pub(crate) fn new(
+        site: Site,
+        me: SiteId,
+        key: SigningKey,
+        twins: Arc<Twins>,
+        meter: Arc<Meter>,
+        inquiries: Inquiries,
+    ) -> Self {
         Self {
             site,
             me,
             key,
             twins,
+            meter,
+            inquiries,
             links: watch::Sender::default(),
+            plan: watch::Sender::default(),
             asking: Mutex::default(),
             waits: Mutex::default(),
         }
+    }
+
+    /// Says which relays to try first from now on.
+    pub(crate) fn follow(&self, plan: Plan) {
+        self.plan.send_replace(plan);
+    }
+
+    pub(crate) fn plan(&self) -> Plan {
+        self.plan.borrow().clone()
     }
 
     /// What `peer` last said that it is waiting for, while there is a link to it.
@@ -178,6 +264,16 @@ impl Marks {
         self.tell(peer, Message::Hubs(message))
     }
 
+    /// Likewise.
+    pub(crate) fn tell_previews(&self, peer: SiteId, message: previews::Message) -> bool {
+        self.tell(peer, Message::Previews(message))
+    }
+
+    /// Likewise.
+    pub(crate) fn tell_notices(&self, peer: SiteId, message: notices::Message) -> bool {
+        self.tell(peer, Message::Notices(message))
+    }
+
     fn tell(&self, peer: SiteId, message: Message) -> bool {
         self.links.borrow().get(&peer).is_some_and(|queue| queue.try_send(message).is_ok())
     }
@@ -188,11 +284,23 @@ impl Marks {
         self.asking.lock().retain(|_, (.., reply_to)| !reply_to.is_closed());
         self.asking.lock().insert(nonce, (site, topic.clone(), reply_to));
         let (mut links, mut pause) = (self.links.subscribe(), FIRST_RETRY);
+        let mut plans = self.plan.subscribe();
         loop {
+            let root = plans.borrow_and_update().root(site);
+            let direct = links.borrow_and_update().get(&site).cloned();
             self.pass_on(nonce, site, &topic, Vec::new(), COPIES);
+            // While a hundred links open, each is no reason to repeat a hundred questions.
+            let is_news = |links: &HashMap<SiteId, mpsc::Sender<Message>>| {
+                links.get(&site).is_some_and(|now| direct.as_ref().is_none_or(|then| !then.same_channel(now)))
+                    || links.values().filter(|queue| !queue.is_closed()).count() <= COPIES
+            };
+            let new_way = async { while links.changed().await.is_ok() && !is_news(&links.borrow()) {} };
+            let new_hub =
+                plans.wait_for(|plan| plan.root(site).is_some_and(|now| now != site && Some(now) != root));
             tokio::select! {
+                () = new_hub.map(drop) => pause = FIRST_RETRY,
                 report = &mut reply => return report.expect("a question stays listed until it is answered"),
-                _ = links.changed() => pause = FIRST_RETRY,
+                () = new_way => pause = FIRST_RETRY,
                 () = tokio::time::sleep(pause) => pause = (pause * 2).min(LAST_RETRY),
             }
         }
@@ -204,21 +312,24 @@ impl Marks {
         peer: SiteId,
         mut lane: Lane,
         steward: &Steward,
+        notices: notices::Linked<'_>,
+        previews: mpsc::Sender<previews::Message>,
     ) -> Result<(), LinkError> {
-        let (queue, mut queued) = mpsc::channel(QUEUED_MESSAGES);
+        let (queue, mut queued) = mpsc::channel::<Message>(QUEUED_MESSAGES);
         self.waits.lock().remove(&peer);
         self.links.send_modify(|links| drop(links.insert(peer, queue)));
         let linked = steward.link(peer);
         let send = async {
+            let mut stream = Elastic::default();
             while let Some(message) = queued.recv().await {
-                lane.tx.send(codec::encode(&message).into()).await?;
+                lane.tx.send(message.pack(&mut stream)?).await?;
             }
             Ok::<(), LinkError>(())
         };
         let receive = async {
-            let mut answers = JoinSet::new();
+            let (mut answers, mut stream) = (JoinSet::new(), None);
             loop {
-                match Message::decode(&lane.rx.recv().await?)? {
+                match Message::unpack(&lane.rx.recv().await?, &mut stream)? {
                     Message::Ask { nonce, site, topic, mut path, copies } => {
                         path.push(peer);
                         while answers.try_join_next().is_some() {}
@@ -234,7 +345,12 @@ impl Marks {
                     Message::Tell { nonce, path, report, signature } => {
                         self.pass_back(nonce, path, report, signature)
                     }
+                    Message::Previews(message) => _ = previews.send(message).await,
+                    Message::Packed(_) => {
+                        return Err(DecodeError::Malformed("it is packed twice".into()).into());
+                    }
                     Message::Hubs(message) => linked.hear(message),
+                    Message::Notices(message) => notices.hear(message),
                     Message::Waiting(wait) => drop(self.waits.lock().insert(peer, wait)),
                 }
             }
@@ -248,10 +364,18 @@ impl Marks {
     fn pass_on(&self, nonce: u64, site: SiteId, topic: &Topic, path: Vec<SiteId>, copies: usize) {
         let links = self.links.borrow();
         let open = links.iter().filter(|(peer, queue)| !queue.is_closed() && !path.contains(peer));
-        let (direct, relays): (Vec<_>, Vec<_>) = open.partition(|(peer, _)| **peer == site);
+        let (direct, mut relays): (Vec<_>, Vec<_>) = open.partition(|(peer, _)| **peer == site);
         let next = if !direct.is_empty() {
             direct
-        } else if path.is_empty() || relays.len() <= copies {
+        } else if relays.len() <= copies {
+            relays
+        } else if path.is_empty() {
+            let plan = self.plan.borrow();
+            let (root, primary) = (plan.root(site), plan.primary);
+            relays.sort_by_cached_key(|&(&peer, _)| {
+                (Some(peer) != root, !plan.reaches(peer, site), peer != primary, rand::random::<u32>())
+            });
+            relays.truncate(FEW_RELAYS);
             relays
         } else {
             return;
@@ -269,7 +393,10 @@ impl Marks {
     }
 
     async fn answer(self: Arc<Self>, nonce: u64, topic: Topic, path: Vec<SiteId>) {
-        let report = report(self.site.clone(), &self.twins, topic.clone()).await;
+        if let Topic::Ledgers = topic {
+            self.meter.write_down().await;
+        }
+        let report = report(self.site.clone(), &self.twins, &self.inquiries, topic.clone()).await;
         let signature = self.key.sign(&statement(nonce, &topic, &report));
         self.pass_back(nonce, path, report, signature);
     }

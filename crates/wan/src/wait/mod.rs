@@ -8,6 +8,7 @@ pub(crate) mod drain;
 mod holders;
 pub(crate) mod mark;
 pub(crate) mod progress;
+pub(crate) mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -150,20 +151,25 @@ impl Wan {
             );
             witnesses.extend(seen);
         }
+        tracing::debug!("a wait has its entries");
         if let Some(&witness) = witnesses.first() {
             self.await_copies_at(witness, progress).await;
         }
         self.await_bytes(&sites, names.is_empty(), goal, progress).await;
+        tracing::debug!("a wait has its bytes");
         self.await_holdings(&sites, &names, goal, progress).await;
         if goal == Goal::Committed {
             self.inherit_history(&names, progress).await;
         }
+
+        self.until(progress, |rows| rows.log().has_due_grafts().then_some(Waiting::Entries)).await;
 
         // A lock here can hide another site's change, and so can a draft, such as one that renames the file.
         if sites.len() > 1 {
             self.await_programs(progress).await;
         }
         self.0.site.settle().await;
+        tracing::debug!("a wait has ended");
         Ok(())
     }
 
@@ -188,9 +194,11 @@ impl Wan {
         let mut silent: BTreeMap<_, _> = sites.into_iter().map(|member| (member.id, member.name)).collect();
         let ask = |&site: &SiteId| {
             let wan = self.clone();
+            // What has been saved here can be read here, whatever its entry waits for.
+            let is_local = goal == Goal::Readable && site == self.0.net.site();
             async move {
                 tokio::select! {
-                    mark = wan.mark_of(site) => (site, mark),
+                    mark = wan.report_of(site, if is_local { mark::Topic::Sealed } else { mark::Topic::Saved }) => (site, mark),
                     () = wan.retirement_of(site) => (site, Vector::default()),
                 }
             }
@@ -203,6 +211,7 @@ impl Wan {
             silent.remove(&site);
             progress.send_replace(Waiting::Answers(silent.values().cloned().collect()));
         }
+        tracing::debug!("a wait has its marks");
         self.until(progress, |rows| {
             // A site that was restored may have asked one that it has since found to be retired.
             let (log, retired) = (rows.log(), rows.tree().retired());
@@ -260,8 +269,8 @@ impl Wan {
         self.until(progress, |rows| {
             // Stopping at the first that is late keeps each look cheap, with a million files to come.
             let view = rows.tree();
-            while incoming.pop_if(|seen| view.is_readable(*seen) || is_excused(&view, *seen)).is_some() {}
-            while outgoing.pop_if(|seen| view.is_stored(*seen) || is_excused(&view, *seen)).is_some() {}
+            pop_while(&view, &mut incoming, |view, seen| view.is_readable(*seen) || is_excused(view, *seen));
+            pop_while(&view, &mut outgoing, |view, seen| view.is_stored(*seen) || is_excused(view, *seen));
             match (incoming.len(), outgoing.len()) {
                 (0, 0) => None,
                 (0, files) => Some(Waiting::Outgoing(files.min(view.totals().unstored_files as usize))),
@@ -281,6 +290,25 @@ impl Wan {
             progress.send_replace(waiting);
             next_change(&mut positions).await;
         }
+    }
+}
+
+/// Takes those that are done off the end of `versions`. It looks at ever more at a time, so that threads can share them.
+fn pop_while(
+    view: &hawser_tree::View,
+    versions: &mut Vec<Seen>,
+    is_done: impl Fn(&hawser_tree::View, &Seen) -> bool + Sync,
+) {
+    const MOST_AT_A_TIME: usize = 4096;
+    let mut count = 1;
+    loop {
+        let last = &versions[versions.len().saturating_sub(count)..];
+        let done = view.map(last, &is_done).into_iter().rev().take_while(|is_done| *is_done).count();
+        versions.truncate(versions.len() - done);
+        if done < count {
+            return;
+        }
+        count = MOST_AT_A_TIME.min(2 * count);
     }
 }
 

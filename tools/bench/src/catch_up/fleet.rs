@@ -2,7 +2,8 @@
 //!
 //! The clock runs from link-up until `hawser wait`, begun at every site at that moment, has returned everywhere.
 
-use std::path::PathBuf;
+use std::collections::BTreeSet;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
@@ -16,7 +17,10 @@ use crate::testbed::{PATIENCE, System, Testbed};
 use crate::workload::{SHORE, Workload};
 
 const PROJECTS: usize = 64;
-const WORTH_LISTING_BYTES: u64 = 50_000;
+/// About what an operation adds to the floor.
+const OPERATION_BYTES: f64 = 630.0;
+const WORTH_LISTING_BYTES: u64 = 150_000;
+const READ_EVERY: Duration = Duration::from_secs(4);
 const OUTAGE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
@@ -39,6 +43,11 @@ pub struct Arguments {
     /// What each returning vessel has done [default: a fifth of that]
     #[arg(long)]
     vessel_operations: Option<usize>,
+    /// Cuts the offices off from each other too while they work, and joins them before the vessel returns.
+    // Gains a set-up that is several times shorter, since only each file's last version goes to every site. Off because
+    // offices do not work so. Turn it on where the fleet has less than a core for each site. See journal/return-to-a-fleet.md.
+    #[arg(long)]
+    offices_apart: bool,
     /// Each vessel's link, in Mbit/s.
     #[arg(long, default_value_t = 2.0)]
     mbit: f64,
@@ -63,6 +72,9 @@ pub struct Arguments {
     /// A third of the way through, cuts off for 30 s the site that has sent the first vessel the most.
     #[arg(long)]
     cut_hub: bool,
+    /// Kills that site instead, and starts it again afterwards.
+    #[arg(long, conflicts_with = "cut_hub")]
+    kill_hub: bool,
     /// Afterwards, watches the first vessel's idle link for so long.
     #[arg(long, default_value_t = 0)]
     idle_seconds: u64,
@@ -83,41 +95,66 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     rayon::ThreadPoolBuilder::new().num_threads(super::CLIENTS).build_global()?;
     let fleet = stage("starting", || Fleet::start(run, arguments))?;
     let (bed, lab, away) = (&fleet.bed, &fleet.bed.lab, fleet.away());
-    let mut workload = Workload::new(run.seed, PROJECTS, arguments.files, away.len());
-    stage("writing the tree", || workload.populate(&lab.mount(&fleet.offices[0])))?;
-    Notes::prepare(lab)?;
+    let projects = PROJECTS.max(fleet.offices.len());
+    let mut workload = Workload::new(run.seed, projects, arguments.files, away.len());
+    if lab.is_here(&fleet.offices[0]) {
+        stage("writing the tree", || workload.populate(&lab.mount(&fleet.offices[0])))?;
+        Notes::prepare(lab)?;
+    }
+    // Every host must know the outcome, so it does the work of the others' sites too, in a plain directory.
+    let roots = |sites: &[String]| {
+        let stand_in = lab.dir().join("nodes").join(format!("for-{}", sites[0]));
+        if !sites.iter().all(|site| lab.is_here(site)) {
+            workload.populate(&stand_in)?;
+        }
+        let root = |site: &String| if lab.is_here(site) { lab.mount(site) } else { stand_in.clone() };
+        anyhow::Ok(Vec::from_iter(sites.iter().map(root)))
+    };
+    let at_sea = arguments.vessel_operations.unwrap_or(arguments.operations / 5);
+    let mut sides = vec![(roots(&fleet.offices)?, arguments.operations)];
+    for vessel in away.chunks(1) {
+        sides.push((roots(vessel)?, at_sea));
+    }
+    lab.meet()?;
     stage("copying it everywhere", || bed.prepare().and_then(|()| bed.deliver_all()))?;
 
-    away.iter().try_for_each(|vessel| lab.cut(vessel))?;
-    let at_sea = arguments.vessel_operations.unwrap_or(arguments.operations / 5);
-    let mut sides = vec![(fleet.offices.iter().map(|site| lab.mount(site)).collect(), arguments.operations)];
-    sides.extend(away.iter().map(|vessel| (vec![lab.mount(vessel)], at_sea)));
-    stage("working apart", || workload.work(&sides, |_| Ok(())))?;
-    let floors =
-        stage("finding the floor", || each_at_once(0..sides.len(), |side| workload.floor_bytes(side)))?;
-    stage("leaving port", || bed.leave_port_without(away))?;
+    let parted = if arguments.offices_apart { lab.sites() } else { away.to_vec() };
+    parted.iter().try_for_each(|site| lab.cut(site))?;
+    stage("working apart", || workload.work(&sides, |_| Ok(())).and_then(|()| Ok(lab.meet()?)))?;
+    parted.iter().filter(|site| !away.contains(site)).try_for_each(|site| lab.heal(site))?;
 
+    // Finding the floors takes about as long as the catch-up, so it goes on meanwhile.
+    let finders = Vec::from_iter(lab.sites().into_iter().rev());
+    let own_sides = (0..sides.len()).filter(|&side| lab.is_here(&finders[side]));
+    let find = || each_at_once(own_sides, |side| Ok((side, workload.floor_bytes(side)?)));
     let rate = |mbit: f64| mbit * 1e6 / 8.0;
     let (down_rate, up_rate) = (rate(arguments.mbit), rate(arguments.up_mbit.unwrap_or(arguments.mbit)));
-    let all: u64 = floors.iter().sum();
-    let floor_of = |up: &u64| f64::max((all - up) as f64 / down_rate, *up as f64 / up_rate);
-    let floor = floors[SHORE + 1..].iter().map(floor_of).fold(0.0, f64::max);
 
     let notes = Notes::new(lab, &fleet.offices[fleet.offices.len() - 1], &away[0]);
     let save_every = (run.system == System::Hawser).then_some(Duration::from_millis(arguments.save_every_ms));
-    let (seconds, wire, outage) = notes.while_saving(save_every, || {
-        thread::scope(|scope| {
-            let after = Duration::from_secs_f64(floor / 3.0);
-            let outage =
-                arguments.cut_hub.then(|| scope.spawn(move || cut_hub(lab, &away[0], after, down_rate)));
+    let ((seconds, wire, outage), floors) = thread::scope(|scope| {
+        let floors = scope.spawn(|| stage("finding the floor", find));
+        stage("leaving port", || bed.leave_port_without(away))?;
+        let third = Duration::from_secs_f64(arguments.operations as f64 * OPERATION_BYTES / down_rate / 3.0);
+        let kills = arguments.kill_hub.then_some(&notes);
+        let measured = notes.while_saving(save_every, || {
+            let fail = || scope.spawn(move || fail_hub(lab, &away[0], third, down_rate, kills));
+            let outage = (arguments.cut_hub || arguments.kill_hub).then(fail);
             let (seconds, wire) = fleet.catch_up(arguments)?;
             Ok((seconds, wire, outage.map(|outage| outage.join().expect("no panic")).transpose()?))
-        })
+        })?;
+        anyhow::Ok((measured, floors.join().expect("no panic")?))
     })?;
+    let floors = BTreeSet::from_iter(lab.gather("floors", floors)?.concat());
+    let floors = Vec::from_iter(floors.into_iter().map(|(_, bytes)| bytes));
+    let all: u64 = floors.iter().sum();
+    let floor_of = |up: &u64| f64::max((all - up) as f64 / down_rate, *up as f64 / up_rate);
+    let floor = floors[SHORE + 1..].iter().map(floor_of).fold(0.0, f64::max);
+    println!("not checked yet: {seconds:.1} s, floor {floor:.1} s");
     let memory = save_every.map(|_| fleet.memory()).transpose()?;
     fleet.check(&workload, &notes, arguments)?;
     if arguments.idle_seconds > 0 {
-        idle(lab, &away[0], Duration::from_secs(arguments.idle_seconds));
+        idle(lab, &away[0], Duration::from_secs(arguments.idle_seconds))?;
     }
 
     let busiest = wire[..fleet.offices.len()].iter().map(|wire| wire.sent_bytes).max().unwrap_or(0);
@@ -144,28 +181,64 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
 }
 
 /// Says what the outage cost, as the time for which the vessel's link might as well have been down.
-fn cut_hub(lab: &Lab, vessel: &str, after: Duration, rate: f64) -> Result<String> {
+/// If it `kills` the hub, it first stops the notes there.
+fn fail_hub(lab: &Lab, vessel: &str, after: Duration, rate: f64, kills: Option<&Notes>) -> Result<String> {
     let sites = Vec::from_iter(lab.sites().into_iter().filter(|site| site != vessel));
-    let sent = || Vec::from_iter(sites.iter().map(|site| lab.wire_between(site, vessel).sent_bytes));
+    let sent = || Vec::from_iter(sites.iter().map(|site| lab.wire_between(site, vessel).received_bytes));
     let before = sent();
     sleep(after);
     let since = sent().into_iter().zip(before).map(|(now, before)| now - before);
-    let (_, hub) = since.zip(&sites).max().expect("there is another site");
-    let before = lab.wire(vessel);
-    lab.cut(hub)?;
+    let most = lab.gather("the hub", since.zip(sites.clone()).max())?;
+    let (_, hub) = &most.into_iter().flatten().max().expect("there is another site");
+    let (_no_saves, before) = (kills.map(|notes| notes.hold(hub)), lab.wire(vessel));
+    match kills {
+        None => lab.cut(hub)?,
+        Some(_) => lab.kill(hub)?,
+    }
     sleep(OUTAGE);
-    let used = (lab.wire(vessel) - before).received_bytes as f64 / rate;
+    let received = lab.gather("the outage", (lab.wire(vessel) - before).received_bytes)?;
+    let used = received.iter().sum::<u64>() as f64 / rate;
     lab.heal(hub)?;
-    Ok(format!("cutting off {hub} cost {:.1} s", OUTAGE.as_secs_f64() - used))
+    if kills.is_some() && lab.is_here(hub) {
+        lab.start(hub)?;
+    }
+    let cost = ((OUTAGE.as_secs_f64() - used) * 10.0).round() / 10.0;
+    Ok(format!("losing {hub} cost {cost} s {}", at_most(cost, 10.0)))
 }
 
-fn idle(lab: &Lab, vessel: &str, watch: Duration) {
+/// Runs `task`, and prints how full the vessel's link was meanwhile.
+fn watch_link(lab: &Lab, vessel: &str, task: impl FnOnce() -> Result<()>) -> Result<()> {
+    let (running, ended) = mpsc::channel::<()>();
+    let watch = move || {
+        let mut readings = vec![lab.wire(vessel)];
+        while ended.recv_timeout(READ_EVERY) == Err(RecvTimeoutError::Timeout) {
+            readings.push(lab.wire(vessel));
+        }
+        let rates = |bytes: fn(Wire) -> u64| {
+            let rate = |pair: &[Wire]| u128::from(bytes(pair[1] - pair[0])) / READ_EVERY.as_millis();
+            Vec::from_iter(readings.windows(2).map(|pair| rate(pair).to_string())).join(" ")
+        };
+        println!("kB/s down, each {READ_EVERY:?}: {}", rates(|wire| wire.received_bytes));
+        println!("and up: {}", rates(|wire| wire.sent_bytes));
+    };
+    thread::scope(|scope| {
+        if lab.is_here(vessel) {
+            scope.spawn(watch);
+        }
+        let _running = running;
+        task()
+    })
+}
+
+fn idle(lab: &Lab, vessel: &str, watch: Duration) -> Result<()> {
     sleep(OUTAGE);
     let before = lab.wire(vessel);
     sleep(watch);
     let wire = lab.wire(vessel) - before;
-    let daily = (wire.sent_bytes + wire.received_bytes) as f64 / watch.as_secs_f64() * 86_400.0 / 1e6;
+    let bytes = lab.gather("idle bytes", wire.sent_bytes + wire.received_bytes)?;
+    let daily = bytes.iter().sum::<u64>() as f64 / watch.as_secs_f64() * 86_400.0 / 1e6;
     println!("idle: {daily:.1} MB a day {}", at_most(daily, 7.0));
+    Ok(())
 }
 
 impl Fleet {
@@ -213,20 +286,29 @@ impl Fleet {
             |site: &String| [(vessel, site), (site, vessel)].map(|(a, b)| self.bed.lab.wire_between(a, b));
         let (by_peer, before, start) = (Vec::from_iter(sites.iter().map(both_ways)), wire(), Instant::now());
         self.bed.heal()?;
-        self.bed.deliver_among(&self.timed(arguments))?;
+        let deliver = || self.bed.deliver_among(&self.timed(arguments));
+        // The wait at a site that is killed fails, and is begun again.
+        let deliver = || deliver().or_else(|error| if arguments.kill_hub { deliver() } else { Err(error) });
+        watch_link(&self.bed.lab, vessel, deliver)?;
+        let seconds = start.elapsed().as_secs_f64();
         for (site, [up, down]) in sites.iter().zip(by_peer).filter(|(site, _)| *site != vessel) {
             let [up, down] = [both_ways(site)[0] - up, both_ways(site)[1] - down];
-            if up.sent_bytes + down.sent_bytes > WORTH_LISTING_BYTES {
-                println!("{vessel} to {site}: {} bytes, and back: {}", up.sent_bytes, down.sent_bytes);
+            if self.bed.lab.is_here(vessel) && up.sent_bytes + down.received_bytes > WORTH_LISTING_BYTES {
+                println!("{vessel} to {site}: {} bytes, and back: {}", up.sent_bytes, down.received_bytes);
             }
         }
         let wire = wire().into_iter().zip(before).map(|(after, before)| after - before);
-        Ok((start.elapsed().as_secs_f64(), wire.collect()))
+        let counts = self.bed.lab.gather("bytes", Vec::from_iter(wire))?;
+        let total = |site| counts.iter().fold(Wire::default(), |sum, host: &Vec<Wire>| sum + host[site]);
+        Ok((seconds, (0..sites.len()).map(total).collect()))
     }
 
     fn memory(&self) -> Result<String> {
+        let lab = &self.bed.lab;
         let most = |sites: &[String]| {
-            sites.iter().try_fold(0, |most, site| anyhow::Ok(peak_memory_mb(&self.bed.lab, site)?.max(most)))
+            let peaks = sites.iter().filter(|site| lab.is_here(site)).map(|site| peak_memory_mb(lab, site));
+            let peaks = lab.gather("memory", peaks.collect::<Result<Vec<_>>>()?)?;
+            anyhow::Ok(peaks.into_iter().flatten().max().unwrap_or(0))
         };
         let (vessel, primary, office) =
             (most(self.away())?, most(&self.offices[..1])?, most(&self.offices[1..])?);
@@ -237,10 +319,11 @@ impl Fleet {
     fn check(&self, workload: &Workload, notes: &Notes, arguments: &Arguments) -> Result<()> {
         let lab = &self.bed.lab;
         lab.sites().iter().try_for_each(|site| lab.cut(site))?;
-        let mounts = |sites: Vec<String>| Vec::<PathBuf>::from_iter(sites.iter().map(|site| lab.mount(site)));
         let checked = stage("checking every byte", || {
-            mounts(self.timed(arguments)).iter().try_for_each(|mount| workload.check(mount).map(drop))
+            let mut sites = self.timed(arguments).into_iter().filter(|site| lab.is_here(site));
+            sites.try_for_each(|site| workload.check(&lab.mount(&site)).map(drop))
         });
+        lab.meet()?;
         lab.heal_all()?;
         if self.bed.system != System::Hawser {
             // Its rules for conflicts and deletes differ.
@@ -249,8 +332,12 @@ impl Fleet {
             return Ok(());
         }
         checked?;
-        lab.settle(PATIENCE)?;
-        mounts(lab.sites()).iter().try_for_each(|mount| notes.check(mount))?;
+        let sites = lab.sites_here();
+        stage("settling", || Ok(lab.settle_among(&sites, PATIENCE)?))?;
+        stage("checking the notes", || each_at_once(&sites, |site| notes.check(&lab.mount(site))))?;
+        lab.meet()?;
+        let digests = lab.gather("digests", lab.status(&sites[0])?.tree_digest)?;
+        ensure!(digests.iter().all(|digest| *digest == digests[0]), "the hosts' trees differ: {digests:?}");
         ensure!(lab.crashed().is_empty(), "these nodes crashed: {:?}", lab.crashed());
         Ok(())
     }

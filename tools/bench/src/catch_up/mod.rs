@@ -1,7 +1,7 @@
 //! The catch-up benchmark. `journal/main-job.md` says what it measures and why.
 
 pub mod fleet;
-mod notes;
+pub mod notes;
 pub mod people;
 mod seeding;
 

@@ -3,7 +3,7 @@
 //! Each figure comes from a fleet of its own: shore works while the vessel is cut off, and the time runs
 //! from link-up until both have everything. Then the link is cut again, and every byte is compared.
 
-mod work;
+pub mod work;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use hawser_lab::{Link, Profile, Schedule, Site};
 
@@ -24,6 +24,8 @@ use crate::{Run, files};
 use work::Kind;
 
 const SITES: [&str; 2] = ["shore", "vessel"];
+/// The mix has these too, on 1,000 Mbit/s.
+const OFFICES: [&str; 2] = ["office2", "office3"];
 const CORES_PER_NODE: usize = 8;
 const CLIENTS: usize = 32;
 
@@ -46,10 +48,10 @@ const QUIET: Duration = Duration::from_secs(15);
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The kinds of work.
-    #[arg(long, value_enum, value_delimiter = ',', default_value = "text,edits,small")]
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "text,edits,small,mix")]
     work: Vec<Kind>,
     /// The vessel's links.
-    #[arg(long, value_enum, value_delimiter = ',', default_value = "20,100,port")]
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "20,100,low-orbit,port")]
     links: Vec<Line>,
     /// Nodes at each site.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
@@ -60,6 +62,9 @@ pub struct Arguments {
     /// People save and open files at both sites meanwhile, and are timed against quiet.
     #[arg(long)]
     people: bool,
+    /// Gives the table for these too: `rsync`, `syncthing`, `unison`, or the path of another `hawser`.
+    #[arg(long, value_delimiter = ',')]
+    beside: Vec<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -113,7 +118,33 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     ensure!((0.001..=1000.0).contains(&arguments.size), "give a size from 0.001 to 1000");
     rayon::ThreadPoolBuilder::new().num_threads(CLIENTS).build_global()?;
     let floors = each_at_once(&arguments.work, |&kind| Ok((kind, kind.floor_bytes_per_unit(run.seed)?)))?;
-    let (floors, mut table) = (BTreeMap::from_iter(floors), BTreeMap::<Kind, String>::new());
+    let (floors, mut table) = (BTreeMap::from_iter(floors), BTreeMap::new());
+    let mut runs = vec![(name(&run.system), run.clone())];
+    for other in &arguments.beside {
+        let run = match System::from_str(other, true) {
+            Ok(system) => Run { system, ..run.clone() },
+            Err(_) => {
+                let hawser =
+                    fs::canonicalize(other).with_context(|| format!("{other} is no system or program"))?;
+                Run { hawser, system: System::Hawser, ..run.clone() }
+            }
+        };
+        runs.push((other.clone(), run));
+    }
+    for (number, (label, run)) in runs.iter().enumerate() {
+        println!("{label}:");
+        let rows = rows(run, arguments, &floors)?.into_iter();
+        table.extend(rows.map(|(kind, row)| ((kind, number), format!("{row}  {label}"))));
+    }
+    let heads = String::from_iter(arguments.links.iter().map(|line| format!("{:>16}", name(line))));
+    println!("{:<6}{heads}", "floors");
+    table.iter().for_each(|((kind, _), row)| println!("{:<6}{row}", name(kind)));
+    Ok(())
+}
+
+/// One system's part of the table.
+fn rows(run: &Run, arguments: &Arguments, floors: &BTreeMap<Kind, f64>) -> Result<BTreeMap<Kind, String>> {
+    let mut table = BTreeMap::<Kind, String>::new();
     for &line in &arguments.links {
         let case = |(&kind, &floor_bytes_per_unit)| Case { run, arguments, kind, line, floor_bytes_per_unit };
         let cases = Vec::from_iter(floors.iter().map(case));
@@ -128,10 +159,7 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
             *table.entry(case.kind).or_default() += &format!("{figure:>16}");
         }
     }
-    let heads = String::from_iter(arguments.links.iter().map(|line| format!("{:>16}", name(line))));
-    println!("{:<6}{heads}", "floors");
-    table.iter().for_each(|(kind, row)| println!("{:<6}{row}", name(kind)));
-    Ok(())
+    Ok(table)
 }
 
 fn name(value: &impl ValueEnum) -> String {
@@ -146,14 +174,20 @@ struct Backlog {
 }
 
 impl Case<'_> {
+    fn has_people(&self) -> bool {
+        self.arguments.people || self.kind == Kind::Mix
+    }
+
     fn prepare(&self) -> Result<Backlog> {
         let Self { run, arguments, .. } = self;
         let bytes = self.line.capacity(run.seed).nth((FLOOR_SECONDS * 1e3) as usize).unwrap_or_default();
         let most = if self.kind == Kind::Small { MAX_SMALL_UNITS } else { MAX_UNITS };
         let units = ((bytes / self.floor_bytes_per_unit).min(most) * arguments.size).ceil();
         let work = self.kind.make(run.seed, units as usize);
-        let sites = SITES.map(|site| Site::new(site).nodes(arguments.nodes.into()));
-        let bed = Testbed::start_in_port(run, sites.into())?;
+        let offices = OFFICES.into_iter().filter(|_| self.kind == Kind::Mix);
+        let nodes = if run.system == System::Hawser { arguments.nodes.into() } else { 1 };
+        let sites = SITES.into_iter().chain(offices.clone()).map(|site| Site::new(site).nodes(nodes));
+        let bed = Testbed::start_in_port(run, sites.collect())?;
         let root = bed.root(SITES[0]).join("work");
         fs::create_dir(&root)?;
         // An import is many times as quick as a mount, for small files.
@@ -172,8 +206,15 @@ impl Case<'_> {
         bed.deliver_all()?;
         bed.lab.cut(SITES[1])?;
         let cut = Instant::now();
+        // rsync takes two versions from within a second or so for equally new.
+        thread::sleep(Duration::from_secs(3));
         work.carry_out(&root, create)?;
         bed.prepare()?;
+        if self.kind == Kind::Mix {
+            bed.deliver_among(&Vec::from_iter(bed.lab.sites().into_iter().filter(|site| site != SITES[1])))?;
+            offices.into_iter().try_for_each(|site| bed.lab.set_profile(site, Profile::Port))?;
+        }
+        bed.hang_up(SITES[1])?;
         thread::sleep(LEAST_CUT.saturating_sub(cut.elapsed()));
         Ok(Backlog { bed, expected: work.after, floor_bytes: units * self.floor_bytes_per_unit })
     }
@@ -182,36 +223,40 @@ impl Case<'_> {
     fn measure(&self, Backlog { bed, expected, floor_bytes }: Backlog) -> Result<String> {
         let (is_hawser, lab) = (bed.system == System::Hawser, &bed.lab);
         if is_hawser && self.line == Line::Port {
-            confine(lab, CORES_PER_NODE)?;
+            confine(lab, CORES_PER_NODE, &SITES)?;
         }
         let rest = || {
-            thread::sleep(QUIET * u32::from(self.arguments.people));
+            thread::sleep(QUIET * u32::from(self.has_people()));
             Ok(())
         };
         let ((), quiet) = self.with_people(&bed, "quiet", rest)?;
         let used = || SITES.map(|site| processor_seconds(lab, site).unwrap_or(f64::NAN));
         let before = used();
         let mut dialling = None;
-        let (Cost { wire_bytes, seconds }, busy) = self.with_people(&bed, "busy", || {
+        let catch_up = || {
             lab.reshape(SITES[1], self.line.schedule(self.run.seed))?;
             let received = || lab.wire(SITES[1]).received_bytes;
             bed.cost(|| {
                 let enough = received() + FIRST_BYTES;
-                bed.heal()?;
+                bed.bring_back(SITES[1])?;
                 thread::scope(|scope| {
                     scope.spawn(|| dialling = poll(LEAST_CUT, || Ok(received() > enough)).ok().flatten());
                     bed.deliver_all()
                 })
             })
-        })?;
+        };
+        let floor = self.line.capacity(self.run.seed).take_while(|&bytes| bytes < floor_bytes).count();
+        let floor = (floor + 1) as f64 / 1e3;
+        let (mbit, step) = (floor_bytes / floor / 125e3, Duration::from_secs_f64(floor.max(1.0) / 10.0));
+        let ((Cost { wire_bytes, seconds }, loads), busy) =
+            self.with_people(&bed, "busy", || bed.watch_link(SITES[1], mbit, step, catch_up))?;
         let after = used();
         lab.cut(SITES[1])?;
         let check = |node: &String| files::check_all(&lab.mount(node).join("work"), &expected);
         lab.nodes(SITES[1]).iter().try_for_each(check)?;
         ensure!(lab.crashed().is_empty(), "these nodes crashed: {:?}", lab.crashed());
 
-        let floor = self.line.capacity(self.run.seed).take_while(|&bytes| bytes < floor_bytes).count();
-        let (floor, bytes) = ((floor + 1) as f64 / 1e3, wire_bytes as f64 / floor_bytes);
+        let bytes = wire_bytes as f64 / floor_bytes;
         let mut details = format!("{} {}: {seconds:.2} s", name(&self.kind), name(&self.line));
         details += &format!(", floor {floor:.2} s, bytes {bytes:.3}");
         details += &format!(", begun at {:.2} s", dialling.map_or(f64::NAN, |time| time.as_secs_f64()));
@@ -220,11 +265,16 @@ impl Case<'_> {
             let memory = [peak_memory_mb(lab, SITES[0])?, peak_memory_mb(lab, SITES[1])?];
             details += &format!(", processor {sender:.1}+{receiver:.1} s, MB {}+{}", memory[0], memory[1]);
         }
-        for (busy, quiet) in busy.iter().zip(&quiet) {
-            let [busy, quiet] = [busy, quiet].map(|people| people.saves.quantile_ms(0.99));
-            details += &format!(", save p99 {busy:.1}/{quiet:.1} ms");
+        for (busy, quiet) in busy.iter().zip(&quiet).take(SITES.len()) {
+            for (call, busy, quiet) in
+                [("save", &busy.saves, &quiet.saves), ("open", &busy.opens, &quiet.opens)]
+            {
+                let both = |share| format!("{:.1}/{:.1}", busy.quantile_ms(share), quiet.quantile_ms(share));
+                let longest = busy.quantile_ms(1.0);
+                details += &format!(", {call} p50 {} p99 {} max {longest:.0} ms", both(0.5), both(0.99));
+            }
         }
-        println!("{details}");
+        println!("{details}, tenths of the link {loads:.40}");
         Ok(match self.kind {
             Kind::Small => format!("{:.2} {:.0}/s", seconds / floor, expected.len() as f64 / seconds),
             _ => format!("{:.2}", seconds / floor),
@@ -239,8 +289,8 @@ impl Case<'_> {
         task: impl FnOnce() -> Result<T>,
     ) -> Result<(T, Vec<Experience>)> {
         let (stop, old) = (AtomicBool::new(false), [(PathBuf::from("notice"), b"notice".to_vec())]);
-        let sites = SITES.into_iter().filter(|_| self.arguments.people);
-        let work = |site| people::work(&bed.root(site), &format!("{label}-{site}"), &old, &stop);
+        let sites = bed.lab.sites().into_iter().filter(|_| self.has_people());
+        let work = |site: String| people::work(&bed.root(&site), &format!("{label}-{site}"), &old, &stop);
         thread::scope(|scope| {
             let people = scope.spawn(|| each_at_once(sites, work));
             let result = task();

@@ -34,11 +34,12 @@ pub enum Kind {
     Small,
     /// Large new files that do not compress.
     Noise,
+    /// A third each of text, noise and an edited model, and some small files: at four sites, with people saving.
+    Mix,
 }
 
 /// A folder before and after some work.
 pub struct Work {
-    kind: Kind,
     pub before: Files,
     /// Every file that is new or changed. None is removed, and all of `before` are changed.
     pub after: Files,
@@ -48,7 +49,8 @@ impl Kind {
     /// The bytes that one unit takes at the least. A unit is a megabyte of large files.
     pub fn floor_bytes_per_unit(self, seed: u64) -> Result<f64> {
         let units = if self == Self::Small { 10 * SAMPLE_UNITS } else { SAMPLE_UNITS };
-        let Work { mut before, after, .. } = self.make(seed, units);
+        let units = if self == Self::Mix { units.next_multiple_of(3) } else { units };
+        let Work { mut before, after } = self.make(seed, units);
         let name = |path: &PathBuf| Change { old: Vec::new(), new: format!("{}\n", path.display()).into() };
         let names = Vec::from_iter(after.keys().filter(|&path| !before.contains_key(path)).map(name));
         let change = |(path, new)| Change { old: before.remove(&path).unwrap_or_default(), new };
@@ -59,6 +61,14 @@ impl Kind {
         let (writer, rng) = (Writer::new(seed), &mut ChaCha8Rng::seed_from_u64(seed));
         let (mut before, mut after) = (Files::new(), Files::new());
         match self {
+            Self::Mix => {
+                for (number, kind) in (0..).zip([Self::Text, Self::Noise, Self::Edits, Self::Small]) {
+                    let part = kind.make(seed.wrapping_add(number), units.div_ceil(3));
+                    let apart = |(path, bytes)| (Path::new(&number.to_string()).join(path), bytes);
+                    before.extend(part.before.into_iter().map(apart));
+                    after.extend(part.after.into_iter().map(apart));
+                }
+            }
             Self::Text | Self::Noise => {
                 for first in (0..units).step_by(LARGE_FILE_MB) {
                     let piece = |seed| writer.content(seed, MB, self == Self::Text);
@@ -89,7 +99,7 @@ impl Kind {
                 }
             }
         }
-        Work { kind: self, before, after }
+        Work { before, after }
     }
 }
 
@@ -98,12 +108,13 @@ impl Work {
     pub fn carry_out(&self, root: &Path, create: impl FnOnce(&Files) -> Result<()>) -> Result<()> {
         if self.before.is_empty() {
             return create(&self.after);
-        } else if self.kind == Kind::Small {
-            let (edited, new) =
-                self.after.clone().into_iter().partition(|(path, _)| self.before.contains_key(path));
-            return create(&new).and_then(|()| files::write_all(root, &edited));
         }
-        for (path, new) in &self.after {
+        let is_model = |path: &PathBuf| self.before.get(path).is_some_and(|old| old.len() >= MB);
+        let others =
+            self.after.iter().filter(|(path, _)| !is_model(path)).map(|(a, b)| (a.clone(), b.clone()));
+        let (edited, new) = others.partition(|(path, _)| self.before.contains_key(path));
+        create(&new).and_then(|()| files::write_all(root, &edited))?;
+        for (path, new) in self.after.iter().filter(|(path, _)| is_model(path)) {
             let file = File::options().write(true).open(root.join(path))?;
             let pages = new.chunks(EDIT_BYTES).zip(self.before[path].chunks(EDIT_BYTES)).enumerate();
             for (number, (page, _)) in pages.filter(|(_, (new, old))| new != old) {
@@ -137,7 +148,7 @@ mod tests {
 
     #[test]
     fn carrying_out_any_work_leaves_what_it_says() {
-        for kind in [Kind::Text, Kind::Edits, Kind::Small, Kind::Noise] {
+        for kind in [Kind::Text, Kind::Edits, Kind::Small, Kind::Noise, Kind::Mix] {
             let (dir, work) = (tempfile::tempdir().unwrap(), kind.make(1, 1));
             files::write_all(dir.path(), &work.before).unwrap();
             assert!(files::check_all(dir.path(), &work.after).is_err());

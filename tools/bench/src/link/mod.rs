@@ -3,7 +3,7 @@
 
 mod cap;
 mod churn;
-mod drawings;
+pub mod drawings;
 mod edits;
 mod freshness;
 mod idle;

@@ -3,7 +3,7 @@
 //! The same calls are made on a mount and on a plain directory beside the nodes' data, in turns, so that
 //! both meet the same disk in the same mood. `TMPDIR` chooses the disk.
 
-mod crowd;
+pub mod crowd;
 
 use std::fs::{self, File};
 use std::io::Read;
@@ -88,6 +88,29 @@ fn rounded(figure: f64) -> f64 {
     (figure * 100.0).round() / 100.0
 }
 
+/// Incompressible, and different for each path.
+pub fn content(seed: u64, path: &Path) -> Vec<u8> {
+    let name = path.as_os_str().as_encoded_bytes().iter();
+    let seed = name.fold(seed, |seed, byte| seed.wrapping_mul(0x100_0000_01b3) ^ u64::from(*byte));
+    let mut bytes = vec![0; FILE_BYTES];
+    ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut bytes);
+    bytes
+}
+
+/// Saves each path under both roots.
+pub fn save_in_turns(seed: u64, roots: [&Path; 2], paths: &[PathBuf]) -> Result<[Latencies; 2]> {
+    let mut times = <[Latencies; 2]>::default();
+    for turn in paths.chunks(SAVES_PER_TURN) {
+        for (root, times) in roots.iter().zip(&mut times) {
+            for path in turn {
+                let (path, bytes) = (root.join(path), content(seed, path));
+                times.time(|| write_durably(&path, &bytes))?;
+            }
+        }
+    }
+    Ok(times)
+}
+
 impl Office {
     /// The leader's mount, a follower's, and the other follower's name.
     fn roles(&self) -> Result<([(&'static str, PathBuf); 2], String)> {
@@ -98,13 +121,8 @@ impl Office {
         Ok((mounts, followers.remove(1)))
     }
 
-    /// Incompressible, and different for each path.
     fn content(&self, path: &Path) -> Vec<u8> {
-        let seed = path.as_os_str().as_encoded_bytes().iter();
-        let seed = seed.fold(self.seed, |seed, byte| seed.wrapping_mul(0x100_0000_01b3) ^ u64::from(*byte));
-        let mut bytes = vec![0; FILE_BYTES];
-        ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut bytes);
-        bytes
+        content(self.seed, path)
     }
 
     fn check(&self, root: &Path, path: &Path) -> Result<()> {
@@ -129,20 +147,12 @@ impl Office {
         for (role, mount) in mounts {
             let dir = Path::new("saves").join(role).join("deck");
             let paths = Vec::from_iter((0..files).map(|file| dir.join(format!("{file}.dwg"))));
-            let (roots, mut times) = ([self.plain.path(), &mount], <[Latencies; 2]>::default());
+            let roots = [self.plain.path(), &mount];
             roots.iter().try_for_each(|root| fs::create_dir_all(root.join(&dir)))?;
             let before = Spent::so_far(&self.lab, SITE)?;
-            for turn in paths.chunks(SAVES_PER_TURN) {
-                for (root, times) in roots.iter().zip(&mut times) {
-                    for path in turn {
-                        let (path, bytes) = (root.join(path), self.content(path));
-                        times.time(|| write_durably(&path, &bytes))?;
-                    }
-                }
-            }
+            let [plain, ours] = save_in_turns(self.seed, roots, &paths)?;
             let cost = Spent::so_far(&self.lab, SITE)?.for_each(files, &before);
             paths.iter().try_for_each(|path| self.check(&self.lab.mount(&witness), path))?;
-            let [plain, ours] = times;
             let ratio = rounded(ours.quantile_ms(0.99) / plain.quantile_ms(0.99));
             println!("save on {role:8} {ours}   plain disk {plain}   p99 {ratio}x {}", at_most(ratio, 3.0));
             println!("  each took {cost}, on all nodes");

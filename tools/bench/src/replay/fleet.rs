@@ -10,17 +10,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hawser_lab::{Lab, Site};
-use hawser_model::{Attrs, Body, Name};
+use hawser_model::{Attrs, Body, Content, Name};
 use hawser_tree::{At, Call, Ino};
 
 use super::Arguments;
 use super::replica::Replica;
-use super::work::{Desk, POOL};
+use super::work::{POOL, write_tree};
 use crate::Run;
 use crate::files::{self, noise};
 use crate::measure::{Latencies, at_most, each_at_once, peak_memory_mb, poll, processor_seconds, stage};
+use crate::size::disk_bytes;
 use crate::testbed::{PATIENCE, Testbed};
-use crate::workload::write_durably;
+use crate::workload::{import, write_durably};
 
 const SHORE: &str = "shore";
 const OFFICE: &str = "office";
@@ -36,8 +37,9 @@ pub fn run(run: &Run, arguments: &Arguments, nodes: usize) -> Result<()> {
     let pool = (0..2_000).map(|n| (Path::new(POOL).join(n.to_string()), noise(n, 800))).collect();
     files::write_all(&bed.root(SHORE), &pool)?;
     bed.deliver_all()?;
-    stage("making the tree", || Desk::populate(&mut stop(lab, SHORE)?, arguments.files, run.seed))?;
-    stage("copying it", || lab.start(SHORE).map_err(Into::into).and_then(|()| bed.deliver_all()))?;
+    let tree = |tar: &mut _| write_tree(tar, arguments.files, &pool, run.seed);
+    stage("importing the tree", || import(&run.hawser, &lab.data_dir(SHORE), tree))?;
+    stage("copying the rest of it", || bed.deliver_all())?;
 
     lab.sites().iter().try_for_each(|site| lab.cut(site))?;
     let apart = [if arguments.primary_away { OFFICE } else { SHORE }, VESSEL];
@@ -67,16 +69,20 @@ pub fn run(run: &Run, arguments: &Arguments, nodes: usize) -> Result<()> {
         lab.launch(&site)?;
         // Not its role, which it regains only after checking that it holds the bytes of every file.
         poll(PATIENCE, || Ok(lab.mount(&site).join(POOL).exists()))?;
-        println!("{site}: peak memory {memory} MB in all; serves {:.1?} after kill -9", start.elapsed());
+        let (restart, disk) = (start.elapsed(), disk_bytes(&lab.data_dir(&site)) / 1_000_000);
+        println!(
+            "{site}: peak memory {memory} MB in all, {disk} MB on disk; serves {restart:.1?} after kill -9"
+        );
         Ok(())
     })
     .map(drop)
 }
 
-/// A site's last operation makes a directory. When that is committed there, so is all before it.
+/// A site's last operation makes an empty file. When that is committed there, so is all before it.
+/// To ask about a directory instead would have the node go through all that is incoming, each time.
 fn make_last(replica: &mut Replica, site: &str) -> Result<()> {
     let (at, attrs) = (At { dir: Ino::ROOT, name: Name::new(last(site))? }, Attrs::new(0o755, 0, 0));
-    replica.call(Call::Create { at, body: Body::Directory, attrs, held_by: None, basis: None })?;
+    replica.call(Call::Create { at, body: Body::File(Content::EMPTY), attrs, held_by: None, basis: None })?;
     replica.rest()
 }
 
@@ -117,7 +123,11 @@ fn time(
         }
     }
     let (linking, trading) = times?;
-    println!("exchange and replay {:.2} s, beginning {linking:.1?} after link-up", trading.as_secs_f64());
+    let (seconds, operations) = (trading.as_secs_f64(), (arguments.shore + arguments.vessel) as f64);
+    println!(
+        "exchange and replay {seconds:.2} s, {:.0}/s, beginning {linking:.1?} after link-up",
+        operations / seconds
+    );
     Ok(())
 }
 

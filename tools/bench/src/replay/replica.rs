@@ -30,6 +30,8 @@ impl Replica {
             names: NameRules::Exact,
             primary: member("shore")?,
             root_owner: (0, 0),
+            tag_format: None,
+            level: hawser_model::Release::THIS.highest,
         };
         let start = |name| {
             let dir = tempfile::tempdir()?;

@@ -1,5 +1,9 @@
 //! Operations made straight on a replica. No bytes are made for them.
 
+use std::io::Write;
+use std::mem::take;
+use std::path::PathBuf;
+
 use anyhow::Result;
 use hawser_model::{Attrs, Body, Content, ContentId, Name};
 use hawser_replica::Command;
@@ -8,10 +12,12 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Distribution, Zipf};
+use rayon::prelude::*;
 
 use super::Pattern;
 use super::replica::Replica;
-use crate::workload::Writer;
+use crate::files::Files;
+use crate::workload::{Tar, Writer};
 
 /// The directory whose files have the contents that all others share, on real nodes.
 pub const POOL: &str = "pool";
@@ -19,13 +25,25 @@ pub const POOL: &str = "pool";
 const FILES_PER_FOLDER: usize = 24;
 const FOLDERS_PER_AREA: usize = 200;
 
+/// A tree of the shape that [`Desk::populate`] makes, for an import, which is many times as quick.
+pub fn write_tree(tar: &mut Tar<impl Write>, files: usize, pool: &Files, seed: u64) -> Result<()> {
+    let (rng, words) = (&mut ChaCha8Rng::seed_from_u64(seed), Writer::new(seed));
+    let pool = Vec::from_iter(pool.values());
+    for n in 0..files {
+        let folder = n / FILES_PER_FOLDER;
+        let path = format!("area{}/folder{folder}/{}_{n}.dwg", folder / FOLDERS_PER_AREA, words.word(rng));
+        tar.file(&PathBuf::from(path), Default::default(), pool.choose(rng).expect("the pool has files"))?;
+    }
+    Ok(())
+}
+
 /// One site's idea of the tree, by its own inode numbers.
 pub struct Desk {
     rng: ChaCha8Rng,
     words: Writer,
     areas: Vec<Ino>,
-    folders: Vec<At>,
-    files: Vec<At>,
+    folders: Vec<(At, Ino)>,
+    files: Vec<(At, Ino)>,
     made: u64,
     /// The contents to choose from. If there are none, they are made up.
     pool: Vec<Content>,
@@ -51,17 +69,20 @@ impl Desk {
 
     /// Lists the tree, in the same order at every site.
     pub fn survey(replica: &Replica, seed: u64) -> Result<Self> {
-        let (mut desk, view) = (Self::empty(replica, seed)?, View::new(replica.rows()));
-        let list = |dir| view.list(dir, None, usize::MAX).map(|page| page.names);
-        for area in list(Ino::ROOT)?.into_iter().filter(|area| area.name.as_bytes() != POOL.as_bytes()) {
-            desk.areas.push(area.ino);
-            for folder in list(area.ino)? {
-                desk.files.extend(
-                    list(folder.ino)?.into_iter().map(|file| At { dir: folder.ino, name: file.name }),
-                );
-                desk.folders.push(At { dir: area.ino, name: folder.name });
-            }
-        }
+        let (mut desk, rows) = (Self::empty(replica, seed)?, replica.rows());
+        let list = |dir| {
+            let names = View::new(rows).list(dir, None, usize::MAX)?.names.into_iter();
+            anyhow::Ok(Vec::from_iter(names.map(|it| (At { dir, name: it.name }, it.ino))))
+        };
+        let inside = |dirs: &[(At, Ino)]| {
+            let lists = dirs.par_iter().map(|&(_, dir)| list(dir)).collect::<Result<Vec<_>>>()?;
+            anyhow::Ok(Vec::from_iter(lists.into_iter().flatten()))
+        };
+        let mut areas = list(Ino::ROOT)?;
+        areas.retain(|(at, _)| at.name.as_bytes() != POOL.as_bytes());
+        desk.areas = areas.iter().map(|&(_, ino)| ino).collect();
+        desk.folders = inside(&areas)?;
+        desk.files = inside(&desk.folders)?;
         Ok(desk)
     }
 
@@ -78,10 +99,7 @@ impl Desk {
 
     /// Makes `operations` user actions.
     pub fn work(mut self, replica: &mut Replica, pattern: Pattern, operations: usize) -> Result<()> {
-        let files = (0..self.files.len()).map(|n| self.find(replica, &self.files[n]));
-        let mut files: Vec<(At, Ino)> = files.collect::<Result<_>>()?;
-        let folders = (0..self.folders.len()).map(|n| self.find(replica, &self.folders[n]));
-        let mut folders: Vec<(At, Ino)> = folders.collect::<Result<_>>()?;
+        let (mut files, mut folders) = (take(&mut self.files), take(&mut self.folders));
         let offset = self.rng.random_range(0..files.len());
         for n in 0..operations {
             let rank: f64 = Zipf::new(files.len() as f64, 0.9)?.sample(&mut self.rng);
@@ -110,10 +128,6 @@ impl Desk {
             }
         }
         replica.rest()
-    }
-
-    fn find(&self, replica: &Replica, at: &At) -> Result<(At, Ino)> {
-        Ok((at.clone(), View::new(replica.rows()).lookup(at.dir, &at.name)?.ino))
     }
 
     fn name(&mut self) -> Name {

@@ -23,7 +23,7 @@ impl Driver for Hawser {
         }
         let others =
             |site| sites.iter().filter(move |other| *other != site).flat_map(|other| ["--site", other]);
-        let waiting = sites.iter().filter(|_| sites.len() > 1);
+        let waiting = sites.iter().filter(|site| sites.len() > 1 && lab.is_here(site));
         each_at_once(waiting, |site| Ok(lab.wait(site, &Vec::from_iter(others(site)), PATIENCE)?)).map(drop)
     }
 
@@ -33,6 +33,7 @@ impl Driver for Hawser {
 
     fn reconnect(&self, lab: &Lab) -> Result<()> {
         at_each_site(lab, |site| Ok(lab.stop(site)?))?;
+        lab.meet()?;
         at_each_site(lab, |site| Ok(lab.start(site)?))
     }
 }

@@ -18,7 +18,7 @@ use anyhow::{Context, Result, ensure};
 use hawser_lab::{Lab, Link, Options, Site, Topology};
 
 use crate::Run;
-use crate::measure::{each_at_once, poll};
+use crate::measure::{each_at_once, poll, stage};
 
 /// Longer than anything here should take.
 pub const PATIENCE: Duration = Duration::from_secs(6 * 3600);
@@ -70,6 +70,15 @@ trait Driver: Send + Sync {
     fn reconnect(&self, _: &Lab) -> Result<()> {
         Ok(())
     }
+
+    /// Forgets the connections of a site that is cut off, and has it wait to be told to [dial](Self::dial).
+    fn hang_up(&self, _: &Lab, _site: &str) -> Result<()> {
+        Ok(())
+    }
+
+    fn dial(&self, _: &Lab, _site: &str) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// A running fleet.
@@ -98,14 +107,17 @@ impl Testbed {
 
     /// Starts the sites on unlimited links, which stands in for seeding them from a disk.
     pub fn start_in_port(run: &Run, sites: Vec<Site>) -> Result<Self> {
-        Self::launch(run, sites.iter().map(|site| site.clone().link(Link::UNSHAPED)).collect(), sites)
+        let in_port =
+            |site: &Site| Site { link: Link::UNSHAPED, profile: None, schedule: None, ..site.clone() };
+        Self::launch(run, sites.iter().map(in_port).collect(), sites)
     }
 
     fn launch(run: &Run, at_first: Vec<Site>, sites: Vec<Site>) -> Result<Self> {
         let hawser = (run.system == System::Hawser).then(|| run.hawser.clone());
-        let options = Options { hawser, seed: run.seed, ..Options::default() };
+        let options = Options { hawser, seed: run.seed, hosts: run.hosts.clone(), ..Options::default() };
         let lab = Lab::up(&Topology::new(at_first), options)?;
         ensure!(lab.is_shaped(), "this needs the privileges for network namespaces: run it as root");
+        lab.meet()?;
         let driver: Box<dyn Driver> = match run.system {
             System::Hawser => Box::new(hawser::Hawser),
             System::Rsync => Box::new(rsync::Rsync::start(&lab)?),
@@ -125,9 +137,21 @@ impl Testbed {
         let present = Vec::from_iter(self.lab.sites().into_iter().filter(|site| !away.contains(site)));
         self.prepare()?;
         self.deliver_among(&present)?;
-        self.sites.iter().try_for_each(|site| self.lab.reshape(&site.name, site.link))?;
-        self.driver.reconnect(&self.lab)?;
-        self.deliver_among(&present)
+        self.shape_links()?;
+        stage("reconnecting", || self.driver.reconnect(&self.lab).and_then(|()| self.deliver_among(&present)))
+    }
+
+    /// Runs an administrator's command, which must succeed.
+    pub fn order(&self, at: &str, args: &[&str]) -> Result<()> {
+        let output = self.lab.hawser(at, args)?;
+        ensure!(output.status.success(), "{args:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
+    /// Gives each site its own link.
+    pub fn shape_links(&self) -> Result<()> {
+        let shape = |(n, site): (u64, &Site)| self.lab.reshape(&site.name, site.link_schedule(n));
+        Ok((0..).zip(&self.sites).try_for_each(shape)?)
     }
 
     /// Where a site shows the tree.
@@ -142,12 +166,14 @@ impl Testbed {
 
     /// Returns once every site has what was saved at any before [`Self::prepare`].
     pub fn deliver_all(&self) -> Result<()> {
-        self.driver.deliver(&self.lab, None)
+        self.driver.deliver(&self.lab, None)?;
+        Ok(self.lab.meet()?)
     }
 
     /// The same among `sites` alone.
     pub fn deliver_among(&self, sites: &[String]) -> Result<()> {
-        self.driver.deliver_among(&self.lab, sites)
+        self.driver.deliver_among(&self.lab, sites)?;
+        Ok(self.lab.meet()?)
     }
 
     /// From now on, what is saved at `from` is delivered without asking.
@@ -166,6 +192,38 @@ impl Testbed {
         if self.system == System::Hawser { Ok(()) } else { self.driver.reconnect(&self.lab) }
     }
 
+    /// Readies a site that is cut off for [`Self::bring_back`]. Its name must be the last in the alphabet.
+    pub fn hang_up(&self, site: &str) -> Result<()> {
+        self.driver.hang_up(&self.lab, site)
+    }
+
+    /// Like [`Self::heal`], without the seconds that a system may need to drop its connections.
+    pub fn bring_back(&self, site: &str) -> Result<()> {
+        self.lab.heal_all()?;
+        self.driver.dial(&self.lab, site)
+    }
+
+    /// Does `work`. Also gives a digit for each `step`: the tenths of `mbit` that `site` received in it.
+    pub fn watch_link<T: Send>(
+        &self,
+        site: &str,
+        mbit: f64,
+        step: Duration,
+        work: impl FnOnce() -> Result<T> + Send,
+    ) -> Result<(T, String)> {
+        thread::scope(|scope| {
+            let (mut loads, mut received) = (String::new(), self.lab.wire(site).received_bytes);
+            let work = scope.spawn(work);
+            while !work.is_finished() {
+                thread::sleep(step);
+                let before = std::mem::replace(&mut received, self.lab.wire(site).received_bytes);
+                let tenths = (received - before) as f64 / (mbit * 12_500.0 * step.as_secs_f64());
+                loads.extend(char::from_digit((tenths as u32).min(9), 10));
+            }
+            Ok((work.join().expect("no panic")?, loads))
+        })
+    }
+
     /// Does `work`, and counts what all sites send meanwhile.
     pub fn cost(&self, work: impl FnOnce() -> Result<()>) -> Result<Cost> {
         let sent = || self.sites.iter().map(|site| self.lab.wire(&site.name).sent_bytes).sum::<u64>();
@@ -175,9 +233,9 @@ impl Testbed {
     }
 }
 
-/// Runs `task` for every site at once.
+/// Runs `task` for every site of this host at once.
 fn at_each_site(lab: &Lab, task: impl Fn(&str) -> Result<()> + Sync) -> Result<()> {
-    each_at_once(lab.sites(), |site| task(&site)).map(drop)
+    each_at_once(lab.sites_here(), |site| task(&site)).map(drop)
 }
 
 /// Starts a program that runs until the lab ends, and logs in the site's place.

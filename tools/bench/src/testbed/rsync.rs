@@ -60,8 +60,10 @@ impl Driver for Rsync {
     }
 }
 
+/// A run fails if another replaces the file that it started from, as happens at a hub. So it has three tries.
 fn pull(lab: &Lab, to: &str, from: &str, options: &[&str]) -> Result<()> {
-    run_to_end(pull_with(lab.command(to, "rsync"), lab, to, from, options)).map(drop)
+    let once = || run_to_end(pull_with(lab.command(to, "rsync"), lab, to, from, options)).map(drop);
+    once().or_else(|_| once()).or_else(|_| once())
 }
 
 fn pull_with(mut command: Command, lab: &Lab, to: &str, from: &str, options: &[&str]) -> Command {

@@ -1,11 +1,13 @@
-//! Syncthing, with every site connected to every other, compressing, and with nothing that would
-//! reach for the internet. It scans when it is told to, so no time goes to waiting for a scan.
+//! Syncthing, compressing, and with nothing that would reach for the internet. It scans when it is told to, so no
+//! time goes to waiting for a scan.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
+use std::process::Command;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -18,6 +20,10 @@ use crate::measure::poll;
 /// Its API, on each site's own loopback interface.
 const API_PORT: u16 = 8384;
 const API_KEY: &str = "benchmark";
+
+/// So many sites are all connected to each other. More are connected to the first alone, as Syncthing's users do,
+/// or a vessel would trade every change to the index with each of them.
+const MOST_IN_A_MESH: usize = 4;
 
 const STARTING: Duration = Duration::from_secs(60);
 
@@ -42,14 +48,16 @@ pub struct Syncthing {
 impl Syncthing {
     pub fn start(lab: &Lab) -> Result<Self> {
         let syncthing = |site: &str, arguments: &[&str]| {
-            let mut command = lab.command(site, "syncthing");
+            let mut command = lab.command(site, program());
             command.args(arguments).arg("--home").arg(home(lab, site)).env("HOME", home(lab, site));
             command
         };
         let mut devices = BTreeMap::new();
         for site in lab.sites() {
-            run_to_end(syncthing(&site, &["generate", "--no-default-folder"]))?;
-            let id = run_to_end(syncthing(&site, &["serve", "--device-id"]))?;
+            run_to_end(syncthing(&site, &["generate"]))?;
+            // As version 2 spells it, and then as version 1 does.
+            let id = run_to_end(syncthing(&site, &["device-id"]))
+                .or_else(|_| run_to_end(syncthing(&site, &["serve", "--device-id"])))?;
             devices.insert(site, id.trim().to_owned());
         }
         let this = Self { devices };
@@ -62,9 +70,16 @@ impl Syncthing {
         Ok(this)
     }
 
+    /// The site itself and its peers, with their devices.
+    fn known_to(&self, lab: &Lab, site: &str) -> impl Iterator<Item = (&String, &String)> {
+        let hub = lab.sites().swap_remove(0);
+        let knows_all = site == hub || self.devices.len() <= MOST_IN_A_MESH;
+        self.devices.iter().filter(move |(peer, _)| knows_all || *peer == site || **peer == hub)
+    }
+
     fn config(&self, lab: &Lab, site: &str) -> String {
         let (mut sharers, mut devices) = (String::new(), String::new());
-        for (peer, id) in &self.devices {
+        for (peer, id) in self.known_to(lab, site) {
             // If both ends of a pair dial at once they can collide, and then wait for minutes.
             let dials = peer.as_str() < site;
             let address =
@@ -91,7 +106,7 @@ impl Syncthing {
         let mut sizes = Vec::new();
         for site in sites {
             let connections = ask(lab, site, "GET system/connections", "")?;
-            for (peer, id) in self.devices.iter().filter(|(peer, _)| sites.contains(peer)) {
+            for (peer, id) in self.known_to(lab, site).filter(|(peer, _)| sites.contains(peer)) {
                 // It refuses while the folder starts.
                 let request = format!("GET db/completion?folder=tree&device={id}");
                 let Ok(state) = ask(lab, site, &request, "") else { return Ok(false) };
@@ -135,6 +150,31 @@ impl Driver for Syncthing {
             poll(STARTING, restarted)?.map(drop).context("Syncthing did not restart")
         })
     }
+
+    fn hang_up(&self, lab: &Lab, site: &str) -> Result<()> {
+        self.reconnect(lab)?;
+        self.prepare(lab)?;
+        ask(lab, site, "POST system/pause", "")?;
+        self.deliver_among(lab, &Vec::from_iter(lab.sites().into_iter().filter(|other| other != site)))
+    }
+
+    fn dial(&self, lab: &Lab, site: &str) -> Result<()> {
+        ask(lab, site, "POST system/resume", "").map(drop)
+    }
+}
+
+/// The one that `scripts/install-bench-tools` has put beside this program's directory, or else the system's.
+fn program() -> &'static PathBuf {
+    static PROGRAM: LazyLock<PathBuf> = LazyLock::new(|| {
+        let own = std::env::current_exe().map(|exe| exe.with_file_name("../bench-tools/bin/syncthing"));
+        let program = own.ok().filter(|own| own.exists()).unwrap_or("syncthing".into());
+        let mut version = Command::new(&program);
+        version.arg("--version");
+        let version = run_to_end(version).unwrap_or_default();
+        println!("{}", Vec::from_iter(version.split(' ').take(2)).join(" "));
+        program
+    });
+    &PROGRAM
 }
 
 fn home(lab: &Lab, site: &str) -> PathBuf {

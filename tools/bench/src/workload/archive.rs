@@ -17,6 +17,7 @@ use rayon::prelude::*;
 use super::bytes::{Writer, size};
 use super::program::Program;
 use super::tar::{Stamp, Tar};
+use crate::files::{Files, check_all};
 
 const FILES_PER_FOLDER: usize = 100;
 const FOLDERS_PER_PARENT: usize = 50;
@@ -82,6 +83,18 @@ impl Archive {
             (path.join(name), bytes.to_vec())
         };
         (0..count).into_par_iter().map(any).collect()
+    }
+
+    /// Checks every name and byte under `root`, where `edits` have replaced some files.
+    pub fn check(&self, root: &Path, edits: &Files) -> Result<()> {
+        (0..self.folders).into_par_iter().try_for_each(|n| {
+            let Folder { path, files, .. } = self.folder(n);
+            let expected = files.into_iter().map(|(name, _, bytes)| {
+                let bytes = edits.get(&path.join(&name)).map_or(bytes, |edited| edited).to_vec();
+                (name.into(), bytes)
+            });
+            check_all(&root.join(&path), &expected.collect())
+        })
     }
 
     /// Checks every name and byte in the data directory of a stopped node. Through a mount, that would take hours.

@@ -10,6 +10,7 @@ mod outcome;
 mod program;
 mod project;
 mod shift;
+mod staff;
 mod tar;
 
 use std::collections::BTreeMap;
@@ -20,11 +21,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-pub use self::tar::import;
+pub use self::tar::{Tar, import};
 pub use archive::Archive;
 pub use bytes::Writer;
 pub use program::{Program, write_durably};
 pub use project::{SHORE, Side};
+pub use staff::Staff;
 
 use crate::floor;
 use crate::measure::each_at_once;
@@ -69,7 +71,7 @@ impl Workload {
     pub fn import(&self, hawser: &Path, data: &Path) -> Result<()> {
         let import = |some: &[Project]| {
             import(hawser, data, |tar| {
-                Ok(some.iter().try_for_each(|project| project.pack(tar, &self.writer))?)
+                Ok(some.iter().try_for_each(|project| project.pack(tar, &self.writer, Default::default()))?)
             })
         };
         self.projects.par_chunks(self.projects.len().div_ceil(16)).with_max_len(1).try_for_each(import)
@@ -144,7 +146,7 @@ impl Workload {
 }
 
 /// Divides `total` into `count` parts, by Zipf's law with this exponent.
-fn shares(total: usize, count: usize, exponent: f64) -> Vec<usize> {
+pub fn shares(total: usize, count: usize, exponent: f64) -> Vec<usize> {
     let weight = |n: usize| (0..n).map(|rank| (rank as f64 + 1.0).powf(-exponent)).sum::<f64>();
     let before = |n: usize| (total as f64 * weight(n) / weight(count)).round() as usize;
     (0..count).map(|n| before(n + 1) - before(n)).collect()

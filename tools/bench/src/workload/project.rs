@@ -102,15 +102,13 @@ impl Project {
     }
 
     /// Writes the whole project to `tar`, a folder at a time.
-    pub fn pack(&self, tar: &mut Tar<impl io::Write>, writer: &Writer) -> io::Result<()> {
+    pub fn pack(&self, tar: &mut Tar<impl io::Write>, writer: &Writer, stamp: Stamp) -> io::Result<()> {
         let areas = self.areas.iter().map(|area| Path::new(&self.name).join(area));
         let mut directories = areas.chain(self.folders.iter().map(|folder| self.folder_path(folder)));
-        directories.try_for_each(|path| tar.directory(&path, Stamp::default()))?;
+        directories.try_for_each(|path| tar.directory(&path, stamp))?;
         let mut files: Vec<_> = self.files.iter().collect();
         files.sort_by_key(|file| file.folder);
-        files
-            .iter()
-            .try_for_each(|file| tar.file(&self.file_path(file), Stamp::default(), &file.content(writer)))
+        files.iter().try_for_each(|file| tar.file(&self.file_path(file), stamp, &file.content(writer)))
     }
 }
 

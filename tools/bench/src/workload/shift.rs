@@ -26,8 +26,9 @@ pub struct Shift {
     pub backups: BTreeMap<(usize, String), (usize, Vec<u8>)>,
 }
 
-struct Worker<'a> {
-    shift: Shift,
+/// Makes a shift, one action at a time.
+pub struct Worker<'a> {
+    pub shift: Shift,
     side: Side,
     root: &'a Path,
     writer: &'a Writer,
@@ -46,10 +47,7 @@ impl Shift {
         writer: &Writer,
         seed: u64,
     ) -> io::Result<Self> {
-        let mine = |file: &FileSpec| file.owner == side || file.contested && side == super::SHORE;
-        let own = (0..project.files.len()).filter(|&n| mine(&project.files[n])).collect();
-        let shift = Self { project: project.clone(), written: BTreeMap::new(), backups: BTreeMap::new() };
-        let mut worker = Worker { shift, side, root, writer, rng: ChaCha8Rng::seed_from_u64(seed), own };
+        let mut worker = Worker::new(project, side, root, writer, seed);
         (0..operations).try_for_each(|n| worker.act(&format!("{side}x{n}")))?;
         Ok(worker.shift)
     }
@@ -87,8 +85,23 @@ impl Shift {
     }
 }
 
-impl Worker<'_> {
-    fn act(&mut self, unique: &str) -> io::Result<()> {
+impl<'a> Worker<'a> {
+    pub fn new(project: &Project, side: Side, root: &'a Path, writer: &'a Writer, seed: u64) -> Self {
+        let mine = |file: &FileSpec| file.owner == side || file.contested && side == super::SHORE;
+        let own = (0..project.files.len()).filter(|&n| mine(&project.files[n])).collect();
+        let shift = Shift { project: project.clone(), written: BTreeMap::new(), backups: BTreeMap::new() };
+        Self { shift, side, root, writer, rng: ChaCha8Rng::seed_from_u64(seed), own }
+    }
+
+    /// One of its files, with the bytes that it last saved there.
+    pub fn any_file(&mut self) -> Option<(PathBuf, Vec<u8>)> {
+        let n = *self.own.choose(&mut self.rng)?;
+        let saved = self.shift.written.get(&n).cloned().flatten();
+        Some((self.path(n), saved.unwrap_or_else(|| self.shift.project.files[n].content(self.writer))))
+    }
+
+    /// `unique` goes into any name that it makes.
+    pub fn act(&mut self, unique: &str) -> io::Result<()> {
         match self.rng.random_range(0..1000) {
             _ if self.own.is_empty() => self.create(unique),
             0..90 => self.create(unique),

@@ -1,7 +1,8 @@
 //! Feeding made-up files to `hawser import`, without their ever being on a disk.
 
+use std::collections::HashSet;
 use std::io::{self, BufWriter, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{ChildStdin, Command, Stdio};
 
 use anyhow::{Result, ensure};
@@ -14,10 +15,18 @@ pub struct Stamp {
     pub mtime: u64,
 }
 
-pub struct Tar<W: Write>(Builder<W>);
+pub struct Tar<W: Write> {
+    builder: Builder<W>,
+    directories: HashSet<PathBuf>,
+}
 
 impl<W: Write> Tar<W> {
+    /// Describes those above it too, since an import would close them to all but root.
     pub fn directory(&mut self, path: &Path, stamp: Stamp) -> io::Result<()> {
+        if let Some(parent) = path.parent().filter(|parent| !self.directories.contains(*parent)) {
+            self.directory(parent, Stamp::default())?;
+        }
+        self.directories.insert(path.to_owned());
         self.append(EntryType::Directory, 0o755, path, stamp, &[])
     }
 
@@ -40,7 +49,7 @@ impl<W: Write> Tar<W> {
         header.set_gid(100);
         header.set_mtime(stamp.mtime);
         header.set_size(bytes.len() as u64);
-        self.0.append_data(&mut header, path, bytes)
+        self.builder.append_data(&mut header, path, bytes)
     }
 }
 
@@ -53,8 +62,9 @@ pub fn import(
     let mut command = Command::new(hawser);
     command.args(["import", "-", "--data"]).arg(data).stdin(Stdio::piped()).stderr(Stdio::piped());
     let mut child = command.spawn()?;
-    let mut tar = Tar(Builder::new(BufWriter::with_capacity(1 << 16, child.stdin.take().expect("piped"))));
-    let written = write(&mut tar).and_then(|()| Ok(tar.0.into_inner()?.flush()?));
+    let builder = Builder::new(BufWriter::with_capacity(1 << 16, child.stdin.take().expect("piped")));
+    let mut tar = Tar { builder, directories: [PathBuf::new()].into() };
+    let written = write(&mut tar).and_then(|()| Ok(tar.builder.into_inner()?.flush()?));
     let output = child.wait_with_output()?;
     ensure!(output.status.success(), "the import failed: {}", String::from_utf8_lossy(&output.stderr));
     written

@@ -1,5 +1,6 @@
 //! Content that says which version it is, and proves that it is whole.
 
+use std::io::{Read, Write};
 use std::ops::Range;
 
 use rand::Rng;
@@ -8,6 +9,9 @@ use crate::history::{Seen, Version};
 
 /// The version and a checksum, each as 16 digits and a separator.
 const HEADER: usize = 34;
+
+/// How a gzip file begins that has a name, which is where a packed content has its header.
+const GZIP: [u8; 10] = [0x1f, 0x8b, 8, 8, 0, 0, 0, 0, 0, 3];
 
 /// One version's bytes.
 pub struct Content {
@@ -29,8 +33,34 @@ impl Content {
         Self::seal(bytes, vec![all])
     }
 
-    /// A few ranges of `old` overwritten, and a few bytes added.
+    /// Half of the time, one of about its size that is compressed inside, as drawings are.
+    pub fn perhaps_packed(self) -> Self {
+        if self.bytes.last().is_some_and(|byte| byte % 2 == 0) {
+            return self;
+        }
+        Self::pack(self.bytes.iter().flat_map(|byte| [b'a' + byte / 16, b'a' + byte % 16]).collect(), 0)
+    }
+
+    /// It is no shorter than `least`, so that it can be written over the one before.
+    fn pack(mut text: Vec<u8>, least: usize) -> Self {
+        let mut packer = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
+        let packed = packer.write_all(&text).and_then(|()| packer.finish()).expect("a vector takes all");
+        let Self { version, bytes, .. } =
+            Self::seal([&[0; HEADER + 1], &packed[GZIP.len()..]].concat(), Vec::new());
+        let (bytes, body) = ([&GZIP, bytes.as_slice()].concat(), GZIP.len() + HEADER);
+        if bytes.len() < least {
+            text.extend(rand::random::<[u8; 32]>());
+            return Self::pack(text, least);
+        }
+        Self { version, changed: vec![0..body, body..bytes.len()], bytes }
+    }
+
+    /// A few ranges of `old` overwritten, and a few bytes added. If it is packed, that is done inside.
     pub fn edited(rng: &mut impl Rng, old: &[u8]) -> Self {
+        let mut text = Vec::new();
+        if old.starts_with(&GZIP) && flate2::read::GzDecoder::new(old).read_to_end(&mut text).is_ok() {
+            return Self::pack(Self::edited(rng, &text).bytes, old.len());
+        }
         let mut bytes = old.to_vec();
         bytes.resize(old.len().max(HEADER) + rng.random_range(1..40), b'+');
         let added = old.len()..bytes.len();
@@ -61,6 +91,7 @@ fn header(version: Version, body: &[u8]) -> String {
 
 /// What these bytes are.
 pub fn recognise(bytes: &[u8]) -> Seen {
+    let bytes = bytes.strip_prefix(&GZIP).filter(|rest| !rest.is_empty()).unwrap_or(bytes);
     let version = bytes.get(..16).and_then(|digits| str::from_utf8(digits).ok()?.parse().ok()).map(Version);
     match (version, bytes.split_at_checked(HEADER)) {
         _ if bytes.is_empty() => Seen::Empty,
@@ -105,6 +136,16 @@ mod tests {
             .iter()
             .for_each(|range| patched[range.clone()].copy_from_slice(&new.bytes[range.clone()]));
         assert_eq!(recognise(&patched), Seen::Whole(new.version));
+    }
+
+    #[test]
+    fn packed_content_stays_packed_and_is_whole_only_with_every_byte() {
+        let old = Content::pack(b"hull 41\n".repeat(900), 500);
+        let mut new = Content::edited(&mut rand::rng(), &old.bytes);
+        assert!(new.bytes.starts_with(&GZIP) && new.bytes.len() >= old.bytes.len());
+        assert_eq!(recognise(&new.bytes), Seen::Whole(new.version));
+        new.bytes[100] ^= 1;
+        assert_eq!(recognise(&new.bytes), Seen::Torn(Some(new.version)));
     }
 
     #[test]

@@ -19,6 +19,9 @@ const EVERY_PATTERN: &[Pattern] = &[Truncate, Fsync, Redirect, Replace, AutoCad,
 /// These have no gap. A document that is saved only so is judged for needless copies too, whatever the faults.
 const GAPLESS: &[Pattern] = &[Truncate, Fsync, Replace];
 
+/// A smaller file would not cross a link as a patch.
+const PACKED_FROM: usize = 70_000;
+
 /// The documents that one process has loaded. Each method returns the mean pause after it, in ms.
 #[derive(Default)]
 pub struct Desk(HashMap<String, Loaded>);
@@ -77,6 +80,8 @@ impl Desk {
         };
         let content = if pattern == Patch || loaded.version().is_some() && session.rng.random() {
             Content::edited(&mut session.rng, &loaded.bytes)
+        } else if len >= PACKED_FROM {
+            Content::fresh(&mut session.rng, len).perhaps_packed()
         } else {
             Content::fresh(&mut session.rng, len)
         };

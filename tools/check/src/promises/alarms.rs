@@ -26,7 +26,9 @@ fn has_cause(evidence: &Evidence, call: &Call, kind: &str) -> bool {
         fault.kind == FaultKind::Damage && site_of(&fault.targets[0]) == call.site() && fault.began < call.end
     };
     match kind {
-        "no-majority" | "behind" => ever(evidence, &call.node, start, call.end, |it| it.is_degraded()),
+        "no-majority" | "behind" | "node-down" => {
+            ever(evidence, &call.node, start, call.end, |it| it.is_degraded())
+        }
         "disk-full" => ever(evidence, &call.node, start, call.end, |it| it.is_full()),
         "forked" => evidence.may_be_forked(start, call.end),
         "older-than-log" => evidence.may_be_adopting(start, call.end),

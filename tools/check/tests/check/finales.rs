@@ -93,6 +93,25 @@ fn a_busy_backup_leaves_one_copy_of_a_draft_whose_file_went_on_changing() {
 }
 
 #[test]
+fn a_busy_backup_leaves_one_copy_of_each_open_log() {
+    for needless in ["1 (conflict from ship 2027-01-04 m2x7)", "2 (conflict from ship 2027-01-04 m2x7)"] {
+        only_if_guilty(NoNeedlessConflict, |story, guilty| {
+            story.fault(Backup, &["ship-1", "ship-2", "ship-3"], 3.0, 3.5).detail = "for BusyBackup".into();
+            disaster(story, BusyBackup);
+            for (node, log) in [("ship-1", "own/ship/logs/1"), ("ship-3", "own/ship/logs/3")] {
+                story.call(2.0, node, Op::Append(log.into(), 7), Outcome::Done);
+                story.call(3.6, node, Op::Append(log.into(), 8), Outcome::Done);
+                story.holds(log, &[7, 8]);
+            }
+            let second = if guilty { needless } else { "3 (conflict from ship 2027-01-04 m2x7)" };
+            for copy in ["1 (conflict from ship 2027-01-04 k3f9)", second] {
+                story.holds(&format!("own/ship/logs/{copy}"), &[7]);
+            }
+        });
+    }
+}
+
+#[test]
 fn a_draft_lasts_longer_only_while_its_site_stands_still() {
     only_if_guilty(NoNeedlessConflict, |story, guilty| {
         story.save(0.1, "ship-1", OWN, 3, None, Create);

@@ -113,6 +113,34 @@ fn a_restore_outlasts_the_page_that_began_it() {
 }
 
 #[test]
+fn the_worst_site_comes_first_and_conflicts_are_searched_downloaded_and_settled_together() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([
+        with_console(Site::new("bergen")),
+        Site::new("skarv"),
+        Site::new("terne").nodes(3),
+    ]));
+    sh(lab.mount("bergen"), "mkdir parts plans; echo first | tee plans/{a,b}");
+    converge(&lab);
+    sh(lab.dir(), "date +%FT%T > before; sleep 1");
+    lab.cut("skarv").unwrap();
+    sh(lab.mount("bergen"), "rm plans/a; echo ashore | tee plans/b parts/bolt-{100..229}");
+    sh(lab.mount("skarv"), "echo onboard | tee parts/bolt-{100..229}");
+    seal(&lab, "bergen");
+    lab.heal("skarv").unwrap();
+    converge(&lab);
+    lab.stop("terne-3").unwrap();
+    browse(&lab, "crowd");
+    assert_eq!(lab.conflicts("bergen").unwrap().len(), 120);
+    assert_eq!(
+        sh(lab.mount("bergen"), "cat plans/* parts/bolt-{219,220}"),
+        "first\nfirst\nashore\nonboard\n"
+    );
+}
+
+#[test]
 fn a_double_click_acts_once() {
     if !privileged() {
         return;

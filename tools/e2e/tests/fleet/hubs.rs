@@ -107,3 +107,29 @@ fn a_site_on_a_trickle_holds_up_nobody_even_if_it_is_the_primary() {
     lab.reshape("bergen", Link::UNSHAPED).unwrap();
     converge(&lab);
 }
+
+#[test]
+fn a_backup_that_was_made_while_the_vessel_was_away_crosses_as_a_delta() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new(["bergen", "vessel"].map(Site::new)));
+    let drawings =
+        || (0..40).map(|seed| (lab.mount("bergen").join(format!("{seed}.dwg")), noise(seed, 12_000)));
+    drawings().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    converge(&lab);
+    lab.cut("vessel").unwrap();
+    for (path, mut bytes) in drawings() {
+        for at in [3000, 9000] {
+            bytes[at] ^= 1;
+            fs::write(path.with_extension("tmp"), &bytes).unwrap();
+            fs::rename(&path, path.with_extension("bak")).unwrap();
+            fs::rename(path.with_extension("tmp"), &path).unwrap();
+        }
+    }
+    let before = lab.wire("vessel");
+    lab.heal("vessel").unwrap();
+    converge(&lab);
+    let wire = lab.wire("vessel") - before;
+    assert!(wire.received_bytes < 40 * 12_000 / 2, "{wire:?}");
+}

@@ -58,7 +58,7 @@ fn a_vessel_opens_few_links_when_it_returns_and_any_other_once_it_needs_it() {
     let peers = || lab.status("vessel").unwrap().peers;
     let connected = || peers().iter().filter(|peer| peer.connected).count();
     let reached = || peers().iter().filter(|peer| peer.connected || peer.on_demand).count();
-    eventually("every link", || connected() == offices.len());
+    eventually("a hub, a standby and no other link", || connected() == 2 && reached() == offices.len());
     sleep(Duration::from_secs(2));
     lab.cut("vessel").unwrap();
     eventually("the cut to show", || reached() == 0);

@@ -24,6 +24,7 @@ mod late_locks;
 mod limits;
 mod links;
 mod locks;
+mod mirror;
 mod nodes;
 mod office;
 mod offline;

@@ -139,6 +139,32 @@ fn a_site_that_is_cut_off_makes_its_patches_meanwhile() {
 }
 
 #[test]
+fn an_office_makes_the_patches_of_a_vessel_that_is_away_from_the_version_that_it_has() {
+    if !privileged() {
+        return;
+    }
+    let vessel = Site::new("skarv").link(Link::new(2.0, 600, 0.0));
+    let (lab, model) = (fleet(Topology::new([Site::new("bergen"), vessel])), text(1, 800));
+    let plain_bytes = cost(&lab, "skarv", || save(&lab, "bergen", "hull.3mf", &model));
+    let packs = || fs::read_dir(lab.data_dir("bergen").join("content/packs")).unwrap();
+    let stored = || packs().map(|pack| pack.unwrap().metadata().unwrap().len()).sum::<u64>();
+    lab.cut("skarv").unwrap();
+    eventually("the link to be missed", || {
+        lab.status("bergen").unwrap().peers.iter().all(|it| !it.connected)
+    });
+    let (second, before) = (edited(&model, 2, 100), stored());
+    let saves = [archive(&second), archive(&edited(&second, 3, 1))];
+    for save in &saves {
+        fs::write(lab.mount("bergen").join("hull.3mf"), save).unwrap();
+        seal(&lab, "bergen");
+    }
+    // A patch from the second version would be a kilobyte or two.
+    eventually("the patch to be stored", || stored() > before + saves.concat().len() as u64 + 30 * KB);
+    let bytes = cost(&lab, "skarv", || lab.heal("skarv").unwrap());
+    assert!(bytes < plain_bytes / 3, "{bytes} bytes, and {plain_bytes} for the first version");
+}
+
+#[test]
 fn a_patch_passes_through_the_primary_to_another_vessel() {
     if !privileged() {
         return;
@@ -148,6 +174,38 @@ fn a_patch_passes_through_the_primary_to_another_vessel() {
     let plain_bytes = cost(&lab, "havsul", || save(&lab, "skarv", "hull.3mf", &model));
     let bytes = cost(&lab, "havsul", || save(&lab, "skarv", "hull.3mf", &edited(&model, 2, 200)));
     assert!(bytes < plain_bytes / 3, "{bytes} bytes, and {plain_bytes} for the whole file");
+}
+
+#[test]
+fn a_large_archive_passes_through_the_primary_in_slices_and_resumes() {
+    if !privileged() {
+        return;
+    }
+    let (lab, model) = (fleet(Topology::new(["bergen", "skarv", "havsul"].map(Site::new))), text(1, 22_000));
+    save(&lab, "skarv", "survey.zip", &model);
+    converge(&lab);
+    // New text all along, so that every slice's patch takes a while.
+    let next = (2..).zip(model.chunks(2_000_000)).flat_map(|(seed, part)| edited(part, seed, 400));
+    let next = archive(&Vec::from_iter(next));
+    for vessel in ["skarv", "havsul"] {
+        lab.stop(vessel).unwrap();
+        lab.reshape(vessel, Link::new(4.0, 100, 0.0)).unwrap();
+        lab.start(vessel).unwrap();
+    }
+    lab.cut_between("skarv", "havsul").unwrap();
+    let moved = || [lab.wire("skarv").sent_bytes, lab.wire("havsul").received_bytes];
+    let before = moved();
+    fs::write(lab.mount("skarv").join("survey.zip"), &next).unwrap();
+    for (site, part) in [("havsul", 500 * KB), ("bergen", 1000 * KB), ("skarv", 1500 * KB)] {
+        eventually("another part", || moved()[1] - before[1] >= part);
+        lab.kill(site).unwrap();
+        lab.start(site).unwrap();
+    }
+    converge(&lab);
+    assert!(fs::read(lab.mount("havsul").join("survey.zip")).unwrap() == next);
+    for (after, before) in moved().into_iter().zip(before) {
+        assert!(after - before < next.len() as u64, "{} bytes for a file of {}", after - before, next.len());
+    }
 }
 
 #[test]

@@ -50,6 +50,8 @@ pub enum Request {
     Resume { who: String },
     /// Starts a node or site; a spare or wiped node joins first
     Start { who: String },
+    /// Gives a node or site another program, by its absolute path, for its next start
+    Install { who: String, program: std::path::PathBuf },
     /// Kills and starts
     Restart { who: String },
     /// Kills, and empties the disk
@@ -104,6 +106,7 @@ impl Request {
             Self::Pause { who } => lab.pause(&who),
             Self::Resume { who } => lab.resume(&who),
             Self::Start { who } => lab.start(&who),
+            Self::Install { who, program } => lab.install(&who, &program),
             Self::Restart { who } => lab.restart(&who),
             Self::Wipe { who } => lab.wipe(&who),
             Self::Snapshot { who, label } => lab.snapshot_disk(&who, &label),

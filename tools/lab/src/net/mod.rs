@@ -10,6 +10,7 @@ mod cuts;
 mod names;
 mod namespace;
 mod shaper;
+mod trunk;
 mod wan;
 #[cfg(test)]
 mod wan_tests;
@@ -26,9 +27,11 @@ pub use self::cuts::{Cut, Cuts, Group};
 pub use self::names::{NameServer, host_name};
 pub use self::namespace::Namespace;
 use self::shaper::Shaper;
+use self::trunk::Trunk;
 use self::wan::Wan;
 pub use self::wan::Wire;
 use crate::error::Result;
+use crate::hosts::Hosts;
 use crate::launcher::Launcher;
 use crate::sys;
 use crate::topology::Topology;
@@ -51,7 +54,7 @@ pub struct Machine {
 
 impl Network {
     /// Makes the namespaces and the shaper, which is the part that needs privileges.
-    pub fn create(topology: &Topology, seed: u64) -> io::Result<Self> {
+    pub fn create(topology: &Topology, seed: u64, hosts: Option<&Hosts>) -> io::Result<Self> {
         let switches = Namespace::new()?;
         let mut machines = Vec::new();
         let mut devices: Vec<File> = Vec::new();
@@ -69,9 +72,15 @@ impl Network {
             .enumerate()
             .map(|(index, site)| site.link_schedule(seed_of_site(seed, index)))
             .collect();
-        let wan = Wan::new(machines.iter().map(|machine| machine.site).collect(), &links, seed);
+        let site_of = Vec::from_iter(machines.iter().map(|machine| machine.site));
+        let trunk = hosts.map(|hosts| Trunk::open(hosts, &site_of)).transpose()?;
+        let mut wan = Wan::new(site_of, &links, seed);
+        if let Some(trunk) = &trunk {
+            wan.elsewhere = (0..machines.len()).filter(|&machine| trunk.leads_to(machine)).collect();
+            devices.push(trunk.inlet()?);
+        }
         let addresses: Vec<_> = machines.iter().map(|machine| machine.address).collect();
-        let shaper = Shaper::start(wan, devices, &addresses);
+        let shaper = Shaper::start(wan, devices, &addresses, trunk);
         Ok(Self { shaper, machines, switches, diverted: Mutex::default() })
     }
 

@@ -4,7 +4,7 @@
 //! lost, and queues for the other site's downlink. Each step is timed from when the last one was
 //! due, not from when the caller noticed, so a late caller costs no rate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ const MIN_QUEUE_BYTES: usize = 15_000;
 const MAX_PACKETS_IN_FLIGHT: usize = 200_000;
 
 /// What has crossed a link, in whole IP packets. Subtract two readings to measure an interval.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Wire {
     /// Bytes that took up time on the sender's link, including those lost later.
     pub sent_bytes: u64,
@@ -120,6 +120,10 @@ struct SiteLink {
 
 pub struct Wan {
     pub cuts: Cuts,
+    /// Machines on other hosts.
+    pub elsewhere: BTreeSet<usize>,
+    /// Packets for those, each with the time at which it reaches its downlink.
+    pub leaving: Vec<(Duration, Packet)>,
     site_of: Vec<usize>,
     links: Vec<SiteLink>,
     /// By sending site, then receiving site.
@@ -142,6 +146,8 @@ impl Wan {
         };
         Self {
             cuts: Cuts::default(),
+            elsewhere: BTreeSet::new(),
+            leaving: Vec::new(),
             site_of,
             links: links.iter().map(idle).collect(),
             counts: vec![vec![Wire::default(); links.len()]; links.len()],
@@ -210,7 +216,15 @@ impl Wan {
                 (*last).clamp(arrival + self.dice.random_range(Duration::ZERO..jitter), arrival + jitter);
             *last = arrival;
         }
-        self.schedule(arrival, Stage::Downlink, packet);
+        match self.elsewhere.contains(&packet.receiver) {
+            true => self.leaving.push((arrival, packet)),
+            false => self.handle_arrival(arrival, packet),
+        }
+    }
+
+    /// Takes a packet that reaches its downlink `at` that time.
+    pub fn handle_arrival(&mut self, at: Duration, packet: Packet) {
+        self.schedule(at, Stage::Downlink, packet);
     }
 
     /// When [`Self::poll_delivery`] next has work to do.

@@ -99,10 +99,17 @@ impl Past {
         self.renamed.extend((from != to).then_some((from, to)));
     }
 
-    /// Notes a call that succeeded on `before`. There is no `after` if other sites' changes are mixed into it.
-    pub fn record(&mut self, call: &Call, before: &Tree, after: Option<&Tree>, own_copy: Option<Ino>) {
+    /// Notes a call that succeeded on `before`. If it has `unmasked` other sites' changes, they are mixed into `after`.
+    pub fn record(
+        &mut self,
+        call: &Call,
+        before: &Tree,
+        after: &Tree,
+        unmasked: bool,
+        own_copy: Option<Ino>,
+    ) {
         self.abandoned.extend(own_copy);
-        if let (Call::Save(_), Some(after)) = (call, after) {
+        if matches!(call, Call::Save(_)) && !unmasked {
             self.abandoned
                 .extend(before.nodes().map(|node| node.item.ino).filter(|ino| after.node(*ino).is_none()));
         }
@@ -124,7 +131,9 @@ impl Past {
         self.unlinked_versions.extend(self.renamed.iter().filter(was_unlinked).map(|it| it.0));
         let members = target.into_iter().flat_map(|node| &node.members);
         let numbers = members.filter_map(|member| self.numbers.get(member));
-        self.unlinked.extend(numbers.filter(|ino| before.node(**ino).is_none()));
+        // A delete that gives way to another site's move shows the version there, under a new number.
+        self.unlinked
+            .extend(numbers.filter(|ino| before.node(**ino).is_none() && after.node(**ino).is_none()));
     }
 }
 

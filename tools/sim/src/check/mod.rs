@@ -63,6 +63,8 @@ pub enum Promise {
     NoNeedlessConflict,
     /// No outcome lets anybody read what was saved where they could not.
     Private,
+    /// An entry that reaches the primary under keys which it knows to be void changes nothing that others have made.
+    VoidKeys,
     /// No input makes a replica stop.
     NoPanic,
     /// No input makes a replica go round in circles.

@@ -27,6 +27,7 @@ impl Called<'_> {
     /// Checks the reply and the tree.
     pub fn check(&self) -> Checked {
         let (mut expected, mut shown) = (inodes(self.before), inodes(self.after));
+        self.undo_passing_over(&mut shown)?;
         let verdict = self.model(&mut expected);
         ensure!(
             verdict == self.result.map(drop),
@@ -63,6 +64,22 @@ impl Called<'_> {
             .map_err(|fault| Posix.broken(format!("{call:?} turns {before} into {after}: {fault}")))
     }
 
+    /// The file that an append has passed over must stay, under a new number. The model knows it by the old one.
+    fn undo_passing_over(&self, shown: &mut Inodes) -> Checked {
+        let (Call::Save(save), Ok(_)) = (self.call, self.result) else { return Ok(()) };
+        let Some(old) = save.in_place_of.and_then(|ino| self.before.node(ino)) else { return Ok(()) };
+        ensure!(
+            !shown.contains_key(&old.item.ino),
+            Posix,
+            "{} keeps its number, and lacks the append",
+            old.path
+        );
+        let new = self.after.nodes().find(|node| node.members == old.members);
+        let inode = new.and_then(|new| shown.remove(&new.item.ino));
+        shown.extend(inode.map(|inode| (old.item.ino, inode)));
+        Ok(())
+    }
+
     fn model(&self, inodes: &mut Inodes) -> Result<(), CallError> {
         match self.call {
             Call::Create { at, body, attrs, .. } => {
@@ -70,7 +87,8 @@ impl Called<'_> {
                     return Err(CallError::Exists);
                 }
                 let mtime = (!body.is_directory()).then_some(self.now);
-                let made = Inode { at: Some(at.clone()), body: body.clone(), attrs: attrs.clone(), mtime };
+                let attrs = attrs.clone().without_membership();
+                let made = Inode { at: Some(at.clone()), body: body.clone(), attrs, mtime };
                 inodes.insert(self.result.ok().flatten().unwrap_or(Ino(0)), made);
             }
             Call::Save(save) => {

@@ -158,7 +158,15 @@ impl Called<'_> {
         let took_name = |seen| {
             arrival(seen).zip(arrival(&basis)).is_some_and(|(it, read)| it.0 > read.0 && Some(&it.1) == name)
         };
-        foreign.any(|(seen, _)| *seen != basis && (descends(view, *seen, basis) || took_name(seen)))
+        // Or a colleague may have saved on top of another site's file, and then moved that over the name.
+        let was_moved_in = |seen: Seen| {
+            seen.object != basis.object
+                && self.past.arrivals.get(&seen).is_some_and(|it| Some(&it.1) != name)
+                && self.target().1.is_some_and(|there| descends(view, there.item.seen, seen))
+        };
+        foreign.any(|(seen, _)| {
+            *seen != basis && (descends(view, *seen, basis) || took_name(seen) || was_moved_in(*seen))
+        })
     }
 }
 

@@ -6,12 +6,12 @@
 use std::collections::{HashMap, HashSet};
 
 use hawser_model::Body;
-use hawser_tree::{Call, RenameMode, View};
+use hawser_tree::{Call, ConflictKind, RenameMode, View};
 
 use super::called::Called;
 use super::{Checked, Promise, ensure};
 use crate::history::SiteIndex;
-use crate::shown::{Tree, describe};
+use crate::shown::{Node, Tree, describe};
 
 /// One acknowledged save.
 #[derive(Clone, Debug)]
@@ -41,6 +41,8 @@ pub struct Ledger {
     overwritten: HashMap<Body, Body>,
     /// Bytes that may be in more files than one, so that overwriting one of them proves nothing.
     spread: HashSet<Body>,
+    /// Bytes that somebody deleted without having read them, which made a conflict copy of them.
+    copied: HashSet<Body>,
     /// Bytes that somebody has kept at a site, each with the other side of their conflict, which was deleted for that.
     chosen: Vec<(SiteIndex, Body, Body)>,
     /// Bytes that somebody has overwritten, or has deleted with no other side of a conflict left.
@@ -66,6 +68,11 @@ impl Ledger {
         for victim in called.victims() {
             let old = &victim.item.body;
             let count = |tree: &Tree| tree.nodes().filter(|node| node.item.body == *old).count();
+            if matches!(called.call, Call::Unlink(..)) {
+                let mut copies = called.after.nodes().filter(|it| it.item.is_copy && it.item.body == *old);
+                self.copied
+                    .extend(copies.any(|it| called.before.node(it.item.ino).is_none()).then(|| old.clone()));
+            }
             if count(called.after) < count(called.before) || called.unmasked && !called.is_stale() {
                 self.saves
                     .iter_mut()
@@ -153,7 +160,7 @@ impl Ledger {
     }
 
     /// A site has been restored with `body` in a draft, which it may seal a second time.
-    /// This is for the known issue `restored-site-leaves-needless-copy`.
+    /// This is for the known issue `restored-site-repeats-renamed-file`.
     pub fn doubt(&mut self, body: Body) {
         self.spread.insert(body);
     }
@@ -221,7 +228,7 @@ impl Ledger {
     }
 
     /// In a settled tree every save is visible unless it was replaced, and none that was overwritten is.
-    pub fn check_settled(&self, tree: &Tree, versions: impl Fn(&Body) -> usize) -> Checked {
+    pub fn check_settled(&self, tree: &Tree, view: &View, versions: impl Fn(&Body) -> usize) -> Checked {
         for Saved { site, body, replaced, .. } in &self.saves {
             let (text, shown) = (describe(body), tree.holds(body));
             ensure!(shown || *replaced, Promise::NoLostSave, "site {site} saved {text}, and all show {tree}");
@@ -231,8 +238,16 @@ impl Ledger {
             let superseded = !self.spread.contains(body)
                 && self.overwritten.get(body).is_some_and(is_final)
                 && versions(body) == 1;
+            // It was the copy that was overwritten, and the delete of the original has given way to a move.
+            let outlived_delete = |node: &Node| {
+                self.copied.contains(body)
+                    && view
+                        .conflicts()
+                        .iter()
+                        .any(|it| (it.ino, it.kind) == (node.item.ino, ConflictKind::MoveDelete))
+            };
             ensure!(
-                !(shown && superseded),
+                !superseded || tree.nodes().filter(|node| node.item.body == *body).all(outlived_delete),
                 Promise::NoSupersededSave,
                 "{text} was overwritten, and all show {tree}"
             );

@@ -186,6 +186,30 @@ impl Reference {
         self.lines.iter().filter_map(missing).collect()
     }
 
+    /// Something that was there `before`, other than by `origin`'s doing, and has now gone or differs, other than by being more private.
+    pub fn has_harmed(&self, before: &Self, origin: hawser_model::Origin) -> Option<Place> {
+        let is_as_it_was = |was: &Line, is: &Line| {
+            let (old, new) = (&before.versions[&was.head], &self.versions[&is.head]);
+            let barriers = |line: &Line| {
+                let above = self.ancestors(line.place.parent);
+                Barriers::from_iter(above.filter_map(|dir| self.versions[&dir.head].attrs.barrier()))
+            };
+            let is_hidden = !(&barriers(is) | &is.relied_on).is_subset(&barriers(was));
+            let only_mode_differs = Attrs { mode: old.attrs.mode, ..new.attrs.clone() } == old.attrs;
+            let is_closed =
+                new.attrs.mode & 0o077 & if only_mode_differs { !old.attrs.mode } else { !0 } == 0;
+            (&old.body, old.mtime) == (&new.body, new.mtime)
+                && (was.place == is.place || is_hidden)
+                && (old.attrs == new.attrs || is_closed)
+                && self.deleter(is).is_none()
+        };
+        let mut pairs = before.lines.iter().zip(&self.lines);
+        let harmed = pairs.find(|(was, is)| {
+            was.head.origin != origin && before.deleter(was).is_none() && !is_as_it_was(was, is)
+        });
+        harmed.map(|(was, _)| was.place.clone())
+    }
+
     fn redo(&mut self, entry: &Entry) {
         for op in &entry.ops {
             let rule = self.apply(

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::{Attrs, Body, Name, NameRules, ObjectId, Seen, SiteId, Time, VersionId};
+use hawser_model::{
+    Attrs, Body, MEMBER_XATTR, Name, NameRules, ObjectId, Seen, SiteId, Time, VersionId, codec,
+};
 use hawser_tree::ConflictKind::{self, *};
 
 use super::{Deed, Line, Reference};
@@ -29,6 +31,15 @@ pub enum Naming {
     Holds(Name),
     /// It is a conflict copy of this name, and this operation last saved it or put it there.
     CopyOf(Name, Deed),
+}
+
+/// Whether a directory's owner is known to be in a group whose members may do all that the owner may.
+fn owning_adds_nothing(attrs: &Attrs) -> bool {
+    let Some(note) = attrs.xattrs.get(MEMBER_XATTR) else { return false };
+    let (user, group): (u32, u32) = codec::decode(note).expect("a user and a group");
+    let anothers = Attrs { uid: user + 1, ..attrs.clone() };
+    let is_kept = |right| !attrs.grants(user, &[], right) || anothers.grants(user, &[group], right);
+    user == attrs.uid && [1, 2, 4].into_iter().all(is_kept)
 }
 
 impl Reference {
@@ -86,14 +97,20 @@ impl Reference {
             (!self.versions[id].body.is_directory(), std::cmp::Reverse(claim), arrival.order)
         });
         let looks = |id: VersionId| {
-            let Attrs { mode, uid, gid, xattrs } = &self.versions[&id].attrs;
-            let acls: Vec<_> = xattrs.iter().filter(|(name, _)| !name.starts_with(b"user.")).collect();
+            let Attrs { mode, gid, xattrs, .. } = &self.versions[&id].attrs;
+            let is_list = |name: &[u8]| !name.starts_with(b"user.") && name != MEMBER_XATTR;
+            let acls: Vec<_> = xattrs.iter().filter(|(name, _)| is_list(name)).collect();
             let version = &self.versions[&id];
-            (&version.body, version.apart.then_some(version.made.lamport), mode, uid, gid, acls)
+            (&version.body, version.apart.then_some(version.made.lamport), mode, gid, acls)
+        };
+        let are_one = |ids: [VersionId; 2]| {
+            let [a, b] = ids.map(|id| &self.versions[&id].attrs);
+            looks(ids[0]) == looks(ids[1])
+                && (a.uid == b.uid || owning_adds_nothing(a) && owning_adds_nothing(b))
         };
         let mut things: Vec<Vec<VersionId>> = Vec::new();
         for rival in rivals {
-            match things.iter_mut().find(|thing| looks(thing[0]) == looks(rival)) {
+            match things.iter_mut().find(|thing| are_one([thing[0], rival])) {
                 Some(thing) => thing.push(rival),
                 None => things.push(vec![rival]),
             }
@@ -121,6 +138,7 @@ impl Reference {
             let shown = attrs.xattrs.entry(name.clone()).or_default();
             *shown = value.max(shown).clone();
         }
+        attrs.xattrs.remove(MEMBER_XATTR);
         Thing {
             parent,
             name: if holds { Naming::Holds(name) } else { Naming::CopyOf(name, label) },

@@ -32,12 +32,18 @@ pub struct Lane {
     received: Vec<Batch>,
     pub transfer: Option<super::reclaiming::Transfer>,
     pub muted: bool,
+    bytes: usize,
 }
 
 impl World {
     /// The sites that `site` has a link to.
     pub fn peers(&self, site: SiteIndex) -> impl Iterator<Item = SiteIndex> {
         self.lanes.range((site, 0)..(site + 1, 0)).map(|((_, peer), _)| *peer)
+    }
+
+    /// How much one site has sent another on their present link, before compression.
+    pub fn sent_bytes(&self, from: SiteIndex, to: SiteIndex) -> usize {
+        self.lanes.get(&(from, to)).map_or(0, |lane| lane.bytes)
     }
 
     /// A lane whose receiver is in the middle of a long replay, if there is one.
@@ -151,6 +157,7 @@ impl World {
     }
 
     fn do_duties(&mut self, index: SiteIndex, may_pause: bool) -> Checked {
+        self.unwind(index)?;
         for _ in 0..MAX_ROUNDS {
             if self.sites[index].exchange.is_outdated(&Log::new(self.rows(index))) {
                 self.reopen(index);
@@ -187,6 +194,7 @@ impl World {
             is_due = true;
             let bytes = codec::encode(&message);
             ensure!(bytes.len() <= MAX_MESSAGE_BYTES, Protocol, "a message has {} bytes", bytes.len());
+            lane.bytes += bytes.len();
             lane.queue.push_back(bytes);
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! The simulated fleet, and what each step of a history does to it.
 
+mod ahead;
 mod bytes;
 mod links;
 mod office;
@@ -7,6 +8,7 @@ mod oracle;
 mod reclaiming;
 mod settle;
 mod site;
+mod theft;
 mod users;
 mod watch;
 
@@ -85,7 +87,14 @@ impl World {
             tally: Tally::of_one_seed(),
         };
         let primary = world.sites[PRIMARY].member(PRIMARY);
-        let genesis = Genesis { fleet: FleetId([7; 16]), names: setup.names, primary, root_owner: (0, 0) };
+        let genesis = Genesis {
+            fleet: FleetId([7; 16]),
+            names: setup.names,
+            primary,
+            root_owner: (0, 0),
+            tag_format: None,
+            level: hawser_model::Release::THIS.highest,
+        };
         for index in 0..setup.sites {
             let (site, nonce) = (world.sites[index].member(index), world.new_origin(index));
             world.order(
@@ -149,6 +158,14 @@ impl World {
             Step::Throttle(site, effort) => self.sites[site].effort = effort,
 
             Step::Connect(a, b) => self.connect(a, b),
+            Step::Hub(site, hub) => {
+                let hub = self.sites[hub].id;
+                self.sites[site].exchange.handle_hub(Some(hub));
+            }
+            Step::Feeder(site, feeder) => {
+                let feeder = self.sites[feeder].id;
+                self.sites[site].exchange.handle_feeder(Some(feeder));
+            }
             Step::Cut(a, b) => self.cut(a, b),
             Step::Mute(from, to) => {
                 let lane = self.lanes.get_mut(&(from, to)).map(|lane| lane.muted = true);
@@ -178,6 +195,9 @@ impl World {
                 self.meet(a, b)?;
                 indexes_agree(&self.view(a), self.shown(a))?;
             }
+
+            Step::Preview(from, to, age, whole) => self.preview((from, to), age, whole)?,
+            Step::GiveUp(site) => self.give_up(site)?,
 
             Step::Fetch(site, from, mask) => self.fetch(site, from, mask),
             Step::Land(site) => drop(self.land(site)?),
@@ -220,6 +240,8 @@ impl World {
                 self.destroy(site);
                 self.retire_destroyed()?;
             }
+            Step::Revoke(site) => self.revoke(site)?,
+            Step::Rekey(site) => self.rekey(site)?,
             Step::Expel(site) => self.expel(site)?,
             Step::Settle => {
                 self.settle()?;

@@ -49,7 +49,10 @@ impl World {
     /// Whether either of two sites has heard that the other is retired, and so refuses its links.
     pub(super) fn are_estranged(&self, a: SiteIndex, b: SiteIndex) -> bool {
         let shuns = |site, peer: SiteIndex| {
-            self.sites[peer].is_expelled && self.view(site).is_retired(self.sites[peer].id)
+            let peer = &self.sites[peer];
+            peer.is_expelled && self.view(site).is_retired(peer.id)
+                || peer.generation < peer.revocations
+                    && peer.generation < self.view(site).key_generation(peer.id)
         };
         shuns(a, b) || shuns(b, a)
     }
@@ -127,7 +130,8 @@ impl World {
         self.cut_all(index);
         let authority = self.view(index).sealed_authorities().first().map(|_| signing_key(PRIMARY));
         self.sites[index].exchange =
-            Exchange::for_log(&Log::new(self.rows(index)), signing_key(index), authority, self.elapsed);
+            Exchange::for_log(&Log::new(self.rows(index)), signing_key(index), authority, self.elapsed)
+                .endorsing_with(super::theft::endorsing_key(index, self.sites[index].generation));
         peers.into_iter().for_each(|peer| self.connect(index, peer));
     }
 

@@ -22,9 +22,21 @@ impl World {
     /// That in turn must be what is shown now, unless a draft hides what another site did. Nor does it
     /// know of names that wait for a fork, so on the copy those forks land, nor of locks, so those end.
     pub(super) fn watch_replica(&mut self, index: SiteIndex, now: Time) -> Checked {
+        // It knows only logs. What is shown ahead of one has all the other checks, and this one once the log has caught up.
+        if self.view(index).lead().has_layers() {
+            let (view, log) = (self.view(index), Log::new(self.rows(index)));
+            let mut early =
+                self.shown(index).nodes().filter(|node| node.members.iter().all(|it| view.is_early(*it)));
+            let called =
+                early.find(|node| log.is_committed(node.item.ino) == Ok(true)).map(|node| &node.path);
+            ensure!(called.is_none(), Promise::NeverEarly, "{called:?} is called committed");
+            return Ok(());
+        }
         let site = &self.sites[index];
         let drafts = self.view(index).drafts();
         let is_frozen = self.view(index).totals().frozen > 0;
+        let awaits_revision = self.view(index).kept_for_revisions().next().is_some();
+        self.tally.count_if(awaits_revision, "shown: a deleted file, until its revision lands");
         let (rows, forks) = site.let_all_through(now);
         let mut here = Cow::Borrowed(&site.disk.here);
         if !forks.is_empty() {
@@ -176,7 +188,8 @@ impl Site {
 
 /// The incoming versions of objects that are shown as they were, or whose companions are.
 pub(super) fn held_back(view: &View) -> Vec<Seen> {
-    let companions = view.frozen().into_iter().filter_map(|frozen| frozen.awaited);
+    let companions =
+        view.frozen().into_iter().chain(view.kept_for_revisions()).filter_map(|frozen| frozen.awaited);
     let databases: Vec<_> = companions.collect();
     let is_awaited = |seen: &Seen| {
         view.is_held_back(seen.object)

@@ -30,6 +30,7 @@ impl World {
         self.destroy_expelled();
         let living = self.living();
         let sites = living.iter().copied();
+        sites.clone().try_for_each(|site| self.rekey(site))?;
         for (rank, site) in sites.clone().enumerate() {
             let users: Vec<_> = self.sites[site].processes.keys().copied().collect();
             users.into_iter().try_for_each(|user| self.release(site, user))?;
@@ -58,6 +59,9 @@ impl World {
                 self.administer()?;
             }
             if commands == self.commands {
+                sites.clone().try_for_each(|site| self.adopt_lost_grafts(site))?;
+            }
+            if commands == self.commands {
                 break;
             }
         }
@@ -79,7 +83,9 @@ impl World {
         }
         self.writer = None;
 
-        self.ledger.check_settled(self.shown(primary), |body| self.archive.versions_with(body))?;
+        self.ledger.check_settled(self.shown(primary), &self.view(primary), |body| {
+            self.archive.versions_with(body)
+        })?;
         self.ledger.check_chosen(&self.sites[primary].shown)?;
         self.ledger.end_excuses(&living);
         self.gone.check_settled(&self.sites[primary].shown, &self.archive, &self.sites[primary].disk.held)?;

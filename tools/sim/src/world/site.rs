@@ -72,6 +72,9 @@ pub struct Site {
     pub destroyed: bool,
     /// It has been retired, though it lives.
     pub is_expelled: bool,
+    /// How often its keys have been revoked, and how often they had been when it got those that it has.
+    pub revocations: u32,
+    pub generation: u32,
     /// The nodes whose stopwatches stand still, and what they read.
     pub stalled: BTreeMap<NodeId, u64>,
     /// What it showed after its last command.
@@ -108,6 +111,8 @@ impl Site {
             ashore: HashSet::new(),
             destroyed: false,
             is_expelled: false,
+            revocations: 0,
+            generation: 0,
             stalled: BTreeMap::new(),
             shown: Tree::default(),
             batches: Vec::new(),

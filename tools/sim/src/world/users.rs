@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::{Acl, AttrChange, Body, Content, Kind, NodeId, Special, Time};
+use hawser_model::{Acl, AttrChange, Attrs, Body, Content, Kind, NodeId, Special, Time};
 use hawser_replica::{Command, Refusal, Reply, execute};
 use hawser_tree::{
-    Basis, Call, CallError, Conflict, Ino, Item, LastShown, NO_NODE, Remover, RenameMode, Resolution, Save,
-    View,
+    Basis, Call, CallError, Conflict, Ino, Item, LastShown, Manner, NO_NODE, Remover, RenameMode, Resolution,
+    Save, View,
 };
 
 use super::World;
 use super::oracle::held_back;
+use crate::check::private::GROUPS;
 use crate::check::{Checked, Promise, ensure};
 use crate::history::{Act, Path, SiteIndex, User};
 use crate::shown::content;
@@ -55,6 +56,11 @@ impl World {
         };
         let call = match act {
             Act::Mkdir(path) => create(path, Body::Directory, None),
+            Act::MkdirFor(path, group) => tree.resolve(path).map(|at| {
+                let mut attrs = Attrs::new(0o770, user, *group);
+                attrs.apply_all(attrs.membership(GROUPS[user as usize]).as_slice());
+                Call::Create { at, body: Body::Directory, attrs, held_by: None, basis: basis(path) }
+            }),
             Act::Symlink(path, target) => create(path, Body::Symlink(format!("to {target}").into()), None),
             Act::Mkfifo(path) => create(path, Body::Special(Special::Fifo), None),
             Act::Rmdir(path) => tree.resolve(path).map(Call::RemoveDir),
@@ -83,6 +89,7 @@ impl World {
             }
             Act::Close(text) => return self.save(site, user, content(text), Some(node_of(user))),
             Act::Fsync(text) => return self.save(site, user, content(text), None),
+            Act::Append(path, text) => return self.append(site, user, path, text),
             Act::Release => return self.release(site, user),
             Act::Write(path, text) => {
                 let acts = [Act::Open(path.clone()), Act::Close(text.clone()), Act::Release];
@@ -229,6 +236,30 @@ impl World {
             self.call(site, user, Call::Release { ino, node: node_of(user) })?;
         }
         Ok(())
+    }
+
+    fn append(&mut self, site: SiteIndex, user: User, path: &Path, text: &str) -> Checked {
+        let tree = self.shown(site);
+        let node = tree.find(path).filter(|node| self.privacy.lets_write(tree, user, node));
+        let Some(opened) = node.map(|node| node.item.clone()) else { return Ok(()) };
+        let own_side = self.view(site).own_side(&opened).filter(|_| !opened.is_copy);
+        let in_place_of = own_side.is_some().then_some(opened.ino);
+        let file = own_side.unwrap_or(opened);
+        let Body::File(base) = file.body else { return Ok(()) };
+        let whole = String::from_utf8_lossy(&base.id.0[..base.size as usize]).into_owned() + text;
+        let content = content(&whole[whole.len().saturating_sub(base.id.0.len())..]);
+        let save = Save {
+            built_on: Some(base),
+            manner: Manner::Append,
+            basis: Some(file.seen.into()),
+            reclaim: in_place_of.is_some(),
+            in_place_of,
+            ..Save::new(file.ino, content, self.wall_clock(site))
+        };
+        self.tally.count_if(in_place_of.is_some(), "call: an append goes to its own side");
+        self.sites[site].bytes.insert(content);
+        self.sites[site].orphans.remove(&content);
+        self.call(site, user, Call::Save(save)).map(drop)
     }
 
     pub(super) fn release(&mut self, site: SiteIndex, user: User) -> Checked {

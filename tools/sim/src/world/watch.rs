@@ -6,6 +6,7 @@ use hawser_tree::storage::{Changes, Rows, Table};
 use hawser_tree::{Call, DraftInfo, Event, Frozen, Stopwatch, View};
 
 use super::World;
+use super::ahead::is_overtaken_early;
 use super::oracle::held_back;
 use super::site::Site;
 use super::users::node_of;
@@ -64,13 +65,34 @@ impl World {
         let forks = if started { held_back(&self.view(index)) } else { Vec::new() };
         let forked = |view: View| Vec::from_iter(forks.iter().map(|fork| view.object(fork.object)));
         let were_forked = started.then(|| forked(self.view(index)));
-        let frozen = if started { self.view(index).frozen() } else { Vec::new() };
+        let frozen = |view: View| {
+            Vec::from_iter(
+                view.kept_for_revisions().filter(|it| view.is_frozen(it.object)).chain(view.frozen()),
+            )
+        };
+        let frozen = if started { frozen(self.view(index)) } else { Vec::new() };
         let wanted: Vec<_> = if started { self.view(index).sought(None).collect() } else { Vec::new() };
         let may_commit = started && self.view(index).is_primary();
+        // Commits that have been taken back, or that another primary has made, have been judged already.
+        let judges = may_commit
+            && !self.archive.may_fork
+            && (Log::new(self.rows(index)).is_committing() || matches!(command, Command::OpenEpoch { .. }));
+        let shut_out = judges.then(|| (Log::new(self.rows(index)).csn(), self.shut_out_by(index)));
+        let first_commit = may_commit.then(|| Log::new(self.rows(index)).csn().0 as usize);
         let regime = started.then(|| self.view(index).regime());
         let counted = |view: View| (view.totals().conflict_changes, view.count_conflicts());
         let conflicts = started.then(|| counted(self.view(index)));
         let listed = matches!(command, Command::Reclaim { .. }).then(|| self.view(index).conflicts());
+        let may_part =
+            matches!(&command, Command::Call { call, .. } if self.changes_a_groups_folder(index, call));
+        self.tally.count_if(may_part, "call: rights changed on a folder of two owners");
+        let early =
+            (started && self.view(index).lead().has_layers()).then(|| {
+                let (here, view) = (self.sites[index].disk.here.iter().copied(), self.view(index));
+                Vec::from_iter(here.filter(|seen| {
+                    view.is_early(*seen) || is_overtaken_early(&view, self.shown(index), *seen)
+                }))
+            });
         let was_adopting = started && Log::new(self.rows(index)).is_adopting();
         self.tally.count_if(
             was_adopting && log_grew && matches!(command, Command::Call { .. }),
@@ -157,7 +179,7 @@ impl World {
         self.tally.count_if(unmasked, "draft: sealing let another site's change through");
         match &command {
             Command::Call { uid, call } => {
-                self.watch_call(index, (*uid, call, now), &reply, &before, unmasked)?
+                self.watch_call(index, (*uid, call, now), &reply, &before, unmasked || may_part)?
             }
             Command::NodeGone(gone) => {
                 let site = &mut self.sites[index];
@@ -195,6 +217,12 @@ impl World {
             _ => {}
         }
         let gained = self.watch_log(index, log_grew, may_commit)?;
+        // A revocation is concurrent with all that it voids.
+        self.concurrent |= may_commit && !self.shut_out_by(index).is_empty();
+        let in_turns = first_commit.map(|first| self.shown_in_turns(index, first)).unwrap_or_default();
+        if let Some((csn, sites)) = shut_out.filter(|(_, sites)| !sites.is_empty()) {
+            self.check_void_commits(index, csn.0 as usize, &sites)?;
+        }
         if !matches!(
             command,
             Command::Ingest { .. }
@@ -204,7 +232,12 @@ impl World {
         ) {
             gained.iter().for_each(|entry| self.gone.allow(entry));
         }
-        if was_adopting {
+        // What has been adopted is here under another id, and the bytes of what was overtaken may have been reclaimed.
+        if let Some(early) = &early {
+            let disk = &mut self.sites[index].disk;
+            disk.here.retain(|seen| !early.contains(seen) || View::new(&disk.rows).has_landed(*seen));
+        }
+        if early.is_some() || was_adopting {
             let (disk, versions) = (&mut self.sites[index].disk, self.archive.versions());
             // It may have had a version forgotten in a commit that it now takes back.
             let forgotten = self.archive.forgotten().filter(|seen| !View::new(&disk.rows).has_landed(*seen));
@@ -236,7 +269,7 @@ impl World {
                 self.view(index).totals().frozen > 0,
                 "shown: a file as it was, until it is unlocked",
             );
-            late::names_stay(&before, self.shown(index), &self.view(index))?;
+            late::names_stay(&before, self.shown(index), &self.view(index), &in_turns)?;
         }
         self.check_bytes(index)?;
         self.ledger.check_own_saves(index, self.shown(index))?;
@@ -269,6 +302,19 @@ impl World {
         };
         matches!(command, Command::Ingest { .. } | Command::OpenEpoch { .. } | Command::Reclaim { .. })
             && changes.clone().into_rows().all(is_aside)
+    }
+
+    /// Whether a call changes who may use directories of different owners that show as one. They may then part,
+    /// which the reference judges, and POSIX cannot.
+    fn changes_a_groups_folder(&self, index: SiteIndex, call: &Call) -> bool {
+        let Call::SetAttrs { ino, changes, .. } = call else { return false };
+        let Some(node) = self.shown(index).node(*ino).filter(|it| it.item.body.is_directory()) else {
+            return false;
+        };
+        let (was, mut is) = (&node.item.attrs, node.item.attrs.clone());
+        is.apply_all(changes);
+        let mut members = node.members.iter().filter_map(|seen| self.view(index).branch_of(*seen));
+        !is.same_access(was) && members.any(|it| it.attrs.uid != was.uid)
     }
 
     fn watch_call(
@@ -317,7 +363,7 @@ impl World {
             site.disk.holds.moved(source, site.id);
         }
         site.disk.past.record_kept(call, before, after);
-        site.disk.past.record(call, before, (!unmasked).then_some(after), own_copy);
+        site.disk.past.record(call, before, after, unmasked, own_copy);
         self.tally.count_if(stale, "call: stale editor");
         self.concurrent |= stale || self.writer.replace(index).is_some_and(|writer| writer != index);
         Ok(())

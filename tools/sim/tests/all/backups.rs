@@ -1,8 +1,12 @@
 //! A backup has drafts, which the site went on to seal. After a restore they must not be sealed again, nor ever be lost.
 
+use hawser_model::{Body, Lamport, Time};
+use hawser_replica::{Command, execute};
 use hawser_sim::history::{Act, Step};
 use hawser_sim::programs::Program;
-use hawser_sim::shown::describe;
+use hawser_sim::shown::{Tree, describe};
+use hawser_tree::storage::Txn;
+use hawser_tree::{Call, Save, View};
 
 use crate::story::*;
 
@@ -197,4 +201,69 @@ fn a_repeat_is_not_taken_back_for_a_save_that_is_lost() {
     let story = Story::after(&[]).begin(SKARV, &[write("f", "first")]).step(Step::Backup(SKARV));
     let story = story.at(SKARV, &[write("f", "second")]).step(Step::Talk(SKARV, BERGEN));
     story.step(Step::Lose(SKARV)).step(Step::Seal(SKARV)).settle().shows(BERGEN, &["f=first"]);
+}
+
+#[test]
+fn a_save_or_rename_that_is_sealed_twice_is_taken_back() {
+    let open = |path: &str| vec![Act::Open(path.into()), Act::Close("half".into())];
+    let finish = |then: &[Act]| [&[Act::Close("whole".into()), Act::Release], then].concat();
+    let stories = [
+        (open("f"), finish(&[]), vec!["a=old", "f=whole"]),
+        (open("a"), finish(&[]), vec!["a=whole"]),
+        (open("a"), finish(&[rm("a")]), vec![]),
+        (open("a"), vec![Act::Release, write("a", "later")], vec!["a=later"]),
+        (open("a"), vec![rm("a"), Act::Release], vec![]),
+        (vec![mv("a", "b")], vec![mv("b", "c")], vec!["c=old"]),
+        (vec![mv("a", "b")], vec![rm("b")], vec![]),
+        (vec![rm("a")], vec![write("a", "new")], vec!["a=new"]),
+    ];
+    for (caught, then, tree) in stories {
+        for (site, first) in [(SKARV, TERNE), (SKARV, LUNDE), (BERGEN, TERNE)] {
+            println!("{caught:?}, then {then:?} at {site}, and {first} first");
+            repeated(site, &caught, &then).commit(&[first]).ends_with(&tree, &[]);
+        }
+    }
+}
+
+#[test]
+fn so_is_one_whose_original_a_site_changes_later_without_having_heard_of_it() {
+    let caught = [Act::Open("f".into()), Act::Close("first".into())];
+    let story = repeated(SKARV, &caught, &[Act::Release]).meet(TERNE, BERGEN).meet(BERGEN, SKARV);
+    story.at(TERNE, &[write("f", "second")]).settle().ends_with(&["a=old", "f=second"], &[]);
+}
+
+#[test]
+fn a_file_stays_in_sight_until_the_version_for_which_its_repeat_was_taken_back_lands() {
+    let caught = [Act::Open("a".into()), Act::Close("half".into())];
+    let story = repeated(BERGEN, &caught, &[Act::Close("whole".into()), Act::Release]);
+    let story = story.step(Step::Wait(BERGEN, 7_000)).meet(BERGEN, TERNE).shows(BERGEN, &["a=whole"]);
+    let story = story.step(Step::Talk(BERGEN, SKARV)).shows(SKARV, &["a=old"]);
+    story.step(Step::Talk(BERGEN, LUNDE)).shows(LUNDE, &["a=half"]).settle().ends_with(&["a=whole"], &[]);
+}
+
+#[test]
+fn a_repeated_rename_is_not_taken_back_for_a_delete_that_the_first_would_have_outlived() {
+    for order in [[SKARV, TERNE, LUNDE], [TERNE, LUNDE, SKARV], [LUNDE, SKARV, TERNE]] {
+        let story = Story::after(&[write("a", "old")]).at(LUNDE, &[rm("a")]).at(SKARV, &[write("a", "new")]);
+        let story = story.begin(SKARV, &[mv("a", "b")]).step(Step::Backup(SKARV)).at(SKARV, &[mv("b", "c")]);
+        let story = story.meet(SKARV, TERNE).step(Step::Restore(SKARV)).step(Step::Seal(SKARV));
+        story.commit(&order).shows(BERGEN, &["c=new"]);
+    }
+}
+
+#[test]
+fn a_databases_save_that_a_cold_start_has_caught_claims_no_name() {
+    let story = Story::after(&[]).begin(SKARV, &[write("db", "rows")]);
+    let file = story.0.shown(SKARV).find("db").unwrap().item.clone();
+    let Body::File(content) = file.body else { panic!("it is a file") };
+    for cold in [false, true] {
+        let call = Call::Save(Save { claim: true, ..Save::new(file.ino, content, file.mtime) });
+        let mut rows = Txn::new(story.0.rows(SKARV));
+        for command in [Command::Call { uid: 0, call }, Command::Restart { nonce: 7, cold }, Command::Seal] {
+            rows.absorb(execute(&rows, Time(0), &command).changes);
+        }
+        let view = View::new(&rows);
+        let seen = Tree::read(&view).unwrap().find("db").unwrap().item.seen;
+        assert_eq!(view.branch_of(seen).unwrap().head.claim == Lamport(0), cold);
+    }
 }

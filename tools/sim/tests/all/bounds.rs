@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use hawser_model::{Attrs, Body, Content, EntryId, Name, NodeId, codec};
-use hawser_replica::{Command, Exchange, Log, MAX_MESSAGE_BYTES, Message, Refusal, Reply};
+use hawser_model::{Attrs, Body, Content, EntryId, Name, NodeId, Origin, SiteId, codec};
+use hawser_replica::{Command, Exchange, Log, MAX_MESSAGE_BYTES, Message, Refusal, Reply, Status};
 use hawser_sim::history::PRIMARY;
 use hawser_sim::hostile::{BYSTANDER, LIAR as RELAY, Replica};
 use hawser_sim::signing_key;
@@ -215,4 +215,37 @@ fn concurrent_moves_may_add_up_to_more_and_can_be_taken_apart() {
         assert!(rename(site, below(site, "w", 2 * levels + 9), at("out"), RenameMode::Replace).is_ok());
         assert!(mkdir(site, below(site, "out", levels - 9)).is_ok());
     }
+}
+
+#[test]
+fn pulls_from_busy_peers_do_not_keep_a_site_from_following_the_primary() {
+    let (site, mut now) = (Replica::new(BYSTANDER), Duration::ZERO);
+    let (log, mut exchange) = (Log::new(&site.rows), Exchange::new(signing_key(BYSTANDER), now));
+    let (primary, peers) = (View::new(&site.rows).primary(), [SiteId(7001), SiteId(7002)]);
+    peers.iter().for_each(|peer| exchange.handle_connected(now, *peer));
+    let Some(Message::Status(own)) = exchange.poll_message(now, &log, peers[0]) else { panic!() };
+    // `from` ends any pull, and announces more of those sites' entries. Returns whether it is pulled from again.
+    let mut pulls = std::collections::BTreeMap::new();
+    let mut announce = |exchange: &mut Exchange, from, sites: &[SiteId]| {
+        now += Duration::from_secs(5);
+        let entry = |&site| EntryId { origin: Origin { site, nonce: 0 }, seq: now.as_secs() };
+        let status = Status { number: now.as_secs(), held: sites.iter().map(entry).collect(), ..own.clone() };
+        for message in pulls.remove(&from).map(Message::CaughtUp).into_iter().chain([Message::Status(status)])
+        {
+            exchange.handle_message(&log, from, message).unwrap();
+        }
+        while let Some(message) = exchange.poll_message(now, &log, from) {
+            if let Message::Pull { number, .. } = message {
+                pulls.insert(from, number);
+            }
+        }
+        pulls.contains_key(&from)
+    };
+    assert!(peers.iter().all(|&peer| announce(&mut exchange, peer, &[peer])));
+    exchange.handle_connected(Duration::ZERO, primary);
+    let mut turns = peers.into_iter().cycle().take(10);
+    assert!(turns.any(|peer| {
+        announce(&mut exchange, peer, &[peer]);
+        announce(&mut exchange, primary, &peers)
+    }));
 }

@@ -233,3 +233,14 @@ fn a_version_that_two_sites_chose_is_not_replaced_by_an_editor_of_the_other_side
     let shown = story.0.shown(BERGEN).listing();
     assert!(shown.iter().any(|line| line.ends_with("=chosen")), "{shown:?}");
 }
+
+#[test]
+fn a_copy_that_is_deleted_unread_leaves_only_a_record_although_its_original_has_been_replaced() {
+    let copy = "f (conflict from Skarv)";
+    let story = Story::after(&[write("f", "0")]).at(SKARV, &[write("f", "1")]).at(BERGEN, &[write("f", "2")]);
+    let story =
+        story.settle().at(BERGEN, &[mv("f", "g")]).at(BERGEN, &[write("f", "3"), Act::Load(copy.into())]);
+    let story = story.meet(BERGEN, SKARV).at(SKARV, &[write(copy, "4")]).meet(BERGEN, SKARV);
+    let story = story.at(BERGEN, &[rm(copy)]).settle().ends_with(&["f=3", "g=2"], &[]);
+    assert_eq!(story.0.view(BERGEN).unread().count(), 1);
+}

@@ -4,7 +4,10 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hawser_model::{AttrChange, Attrs, Body, Content, FleetChange, Name, SealedAuthority, Time, codec};
+use hawser_model::{
+    AttrChange, Attrs, Body, Content, ContentId, FleetChange, Member, Name, SealedAuthority, SiteKey, Time,
+    codec,
+};
 use hawser_replica::transfer::{self, Answer, Inquiry, Question, Step, Summit, TransferError};
 use hawser_replica::{Command, EFFORT, Exchange, Log, Message, Refusal, Reply, take_over};
 use hawser_sim::history::PRIMARY;
@@ -12,7 +15,7 @@ use hawser_sim::hostile::{LIAR, Replica, VICTIM};
 use hawser_sim::shown::Tree;
 use hawser_sim::signing_key;
 use hawser_tree::storage::{Rows, Scan, Table};
-use hawser_tree::{At, Call, Ino, RenameMode, View};
+use hawser_tree::{At, Call, Ino, RenameMode, Save, View};
 
 const BYSTANDER: usize = 3;
 
@@ -448,8 +451,10 @@ fn such_a_site_also_moves_and_deletes_again_what_the_fleet_has_left_alone() {
 }
 
 const TOP: &str = "yard 0";
+const HEIR: u32 = 7002;
 
-/// In [`TOP`], does `mkdir PATH`, `make PATH`, `mv FROM TO`, `rm PATH`, `rmdir PATH` and `close PATH`, with semicolons between.
+/// In [`TOP`], does `mkdir PATH`, `make PATH`, `mv FROM TO`, `rm PATH`, `rmdir PATH`, `close PATH`, `open PATH`, `give PATH` (to another owner) and `save PATH`,
+/// with semicolons between.
 fn play(site: &mut Replica, script: &str) {
     for line in script.split_terminator("; ") {
         let (view, words) = (View::new(&site.rows), Vec::from_iter(line.split(' ')));
@@ -477,6 +482,13 @@ fn play(site: &mut Replica, script: &str) {
             "close" => {
                 Call::SetAttrs { ino: find(at(1)), changes: vec![AttrChange::LimitMode(0o700)], atime: None }
             }
+            "open" => {
+                Call::SetAttrs { ino: find(at(1)), changes: vec![AttrChange::Mode(0o755)], atime: None }
+            }
+            "give" => Call::SetAttrs { ino: find(at(1)), changes: vec![AttrChange::Uid(HEIR)], atime: None },
+            "save" => {
+                Call::Save(Save::new(find(at(1)), Content { id: ContentId([1; 32]), size: 1 }, Time(0)))
+            }
             other => panic!("{other}"),
         };
         drop(view);
@@ -486,7 +498,7 @@ fn play(site: &mut Replica, script: &str) {
 }
 
 /// After `common`, a site does `ours`, and a fleet that is restored to that moment does `theirs`. Both drop their commits, and then meet.
-/// Returns the fleet's paths, with a `!` after each that is closed to all but its owner.
+/// Returns the fleet's paths, with a `!` after each that is closed to all but its owner, and a `*` if it has been given away.
 fn after_two_lives(common: &str, ours: &str, theirs: &str) -> String {
     let settle = |[primary, a, b, c]: &mut [Replica; 4]| truncate(primary, &mut [a, b, c]);
     let mut fleet = [PRIMARY, LIAR, VICTIM, BYSTANDER].map(Replica::new);
@@ -509,13 +521,19 @@ fn after_two_lives(common: &str, ours: &str, theirs: &str) -> String {
     site.execute(&Command::Restart { nonce: 200, cold: true }).unwrap();
     assert_eq!(transfer(site, &restored[2], usize::MAX).1, Ok(Reply::Done));
     site.trade(&mut restored[0]);
+    for site in [&mut *site, &mut restored[0]] {
+        let wanted = View::new(&site.rows).wants(None).map(|want| want.seen).collect();
+        site.execute(&Command::Land(wanted)).unwrap();
+    }
     let [here, there] = [&*site, &restored[0]].map(|site| {
         let view = View::new(&site.rows);
         let spell = |path: &str| {
             let item = |dir, name| view.lookup(dir, &Name::new(name).unwrap()).unwrap();
             let ino = path.split('/').fold(Ino::ROOT, |dir, name| item(dir, name).ino);
-            let is_closed = view.stat(ino).unwrap().attrs.mode & 0o077 == 0;
-            format!("{}{}", path.replacen(&format!("{TOP}/"), "", 1), if is_closed { "!" } else { "" })
+            let attrs = view.stat(ino).unwrap().attrs;
+            let closed = if attrs.mode & 0o077 == 0 { "!" } else { "" };
+            let given = if attrs.uid == HEIR { "*" } else { "" };
+            format!("{}{closed}{given}", path.replacen(&format!("{TOP}/"), "", 1))
         };
         let tree = Tree::read(&view).unwrap();
         let paths = tree.nodes().map(|it| &it.path).filter(|it| it.starts_with(&format!("{TOP}/")));
@@ -559,8 +577,67 @@ fn what_such_a_site_has_moved_outlives_the_fleets_delete() {
 fn a_repeated_move_opens_nothing_that_a_lost_change_of_mode_had_closed() {
     let common = "mkdir home; close home; make home/pay; mkdir staff";
     expect_after_two_lives(&[
-        [common, "close staff; mv home/pay staff/pay", "", "home! staff staff/pay!"],
+        [common, "close staff; mv home/pay staff/pay", "", "home! staff! staff/pay"],
         [common, "close home/pay; mv home/pay pay", "", "home! pay! staff"],
         [common, "mv home/pay staff/pay", "", "home! staff staff/pay"],
     ]);
+}
+
+#[test]
+fn such_a_site_changes_modes_and_owners_again_and_leaves_the_fleets_changes() {
+    expect_after_two_lives(&[
+        ["make a; make b; mkdir c", "close a; close c", "close b", "a! b! c!"],
+        ["make a; make b; close a; close b", "open a", "open b", "a b"],
+        ["make a; make b", "give a", "give b", "a* b*"],
+        ["make a", "close a", "give a; mv a b", "b!*"],
+        ["make a", "close a; mv a b", "", "b!"],
+        ["make a", "close a", "rm a", ""],
+    ]);
+}
+
+#[test]
+fn a_repeated_change_of_mode_opens_nothing_that_had_been_replaced() {
+    for (common, ours) in [
+        ("make pay; close pay", "save pay; open pay"),
+        ("mkdir home; close home; make home/pay", "save home/pay; open home"),
+    ] {
+        let tree = after_two_lives(common, ours, "");
+        assert_eq!(["pay", "!", "home!"].map(|part| tree.matches(part).count()), [2, 1, 0], "{tree}");
+    }
+}
+
+#[test]
+fn such_a_site_changes_the_members_again_if_it_has_the_authority() {
+    let settle = |[primary, a, b, c]: &mut [Replica; 4]| truncate(primary, &mut [a, b, c]);
+    let mut fleet = [PRIMARY, LIAR, VICTIM, BYSTANDER].map(Replica::new);
+    settle(&mut fleet);
+    let mut restored = fleet.clone();
+    let [robbed, sold] = [2, 3].map(|index| View::new(&fleet[index].rows).site());
+    let key = SiteKey(signing_key(4).verifying_key().to_bytes());
+    let new = Member { id: key.site_id(), name: "new".parse().unwrap(), key, addresses: Vec::new() };
+    fleet[0].execute(&Command::Fleet(FleetChange::Rekey(robbed, 1))).unwrap();
+    settle(&mut fleet);
+    for change in [FleetChange::Retire(sold), FleetChange::Admit(new.clone())] {
+        fleet[0].execute(&Command::Fleet(change)).unwrap();
+    }
+
+    for (site, nonce) in restored.iter_mut().zip(100..) {
+        site.execute(&Command::Restart { nonce, cold: true }).unwrap();
+    }
+    restored[0].execute(&Command::OpenEpoch { effort: EFFORT }).unwrap();
+    make_directories(&mut restored[0], "kept", 50);
+    settle(&mut restored);
+
+    let primary = &mut fleet[0];
+    primary.execute(&Command::Restart { nonce: 200, cold: true }).unwrap();
+    assert_eq!(transfer(primary, &restored[1], usize::MAX).1, Ok(Reply::Done));
+    for _ in 0..2 {
+        primary.execute(&Command::OpenEpoch { effort: EFFORT }).unwrap();
+    }
+    restored[1].trade(primary);
+    let view = View::new(&restored[1].rows);
+    assert_eq!(
+        (view.key_generation(robbed), view.retired(), view.member(new.id)),
+        (1, vec![sold], Some(new))
+    );
 }

@@ -321,13 +321,7 @@ fn a_backup_taken_in_the_middle_of_a_save_leaves_one_drawing_under_its_own_name(
                 .settle();
             let shown = story.0.shown(BERGEN).listing();
             let drawings: Vec<_> = shown.iter().filter(|line| line.contains(".dwg=")).collect();
-            // A file that was closed, or renamed into place, while it was still empty was saved like that.
-            let was_empty = match &save[..step] {
-                [.., Act::Close(text)] => text.is_empty(),
-                calls => matches!(calls, [Act::Open(_), Act::Rename(..)]),
-            };
-            let copy = (was_empty && pause_ms > 0).then_some("f (conflict from Skarv).dwg=");
-            assert_eq!(drawings, Vec::from_iter(copy.into_iter().chain(["f.dwg=new"])), "after {step} steps");
+            assert_eq!(drawings, ["f.dwg=new"], "after {step} steps");
         }
     });
 }
@@ -431,21 +425,18 @@ fn a_draft_on_a_backup_that_was_saved_over_at_once_leaves_no_copy() {
     }
 }
 
-/// Has Skarv meet a site that has heard before the primary, if that has not. The other order is the known issue
-/// `restored-site-leaves-needless-copy`, and this goes with its fix.
-fn reminded(story: Story, heard_by: usize) -> Story {
-    if heard_by == BERGEN { story } else { story.meet(SKARV, heard_by) }
-}
-
 #[test]
 fn a_rename_on_a_backup_that_was_renamed_again_leaves_the_last_name_and_no_record() {
     for (heard_by, pause_ms) in [(BERGEN, 0), (BERGEN, 5_000), (TERNE, 0), (TERNE, 5_000)] {
-        let story =
-            Story::after(&[write("a", "old")]).begin(SKARV, &[mv("a", "b")]).step(Step::Backup(SKARV));
-        let story = story.at(SKARV, &[mv("b", "c")]).meet(SKARV, heard_by).step(Step::Restore(SKARV));
-        reminded(story.step(Step::Wait(SKARV, pause_ms)), heard_by)
-            .commit(&[SKARV, TERNE])
-            .ends_with(&["c=old"], &[]);
+        let restored = || {
+            let story =
+                Story::after(&[write("a", "old")]).begin(SKARV, &[mv("a", "b")]).step(Step::Backup(SKARV));
+            let story = story.at(SKARV, &[mv("b", "c")]).meet(SKARV, heard_by).step(Step::Restore(SKARV));
+            story.step(Step::Wait(SKARV, pause_ms))
+        };
+        for story in [restored(), restored().meet(SKARV, heard_by)] {
+            story.commit(&[SKARV, TERNE]).ends_with(&["c=old"], &[]);
+        }
     }
 }
 
@@ -480,7 +471,12 @@ fn a_rename_on_a_backup_does_not_bring_back_a_file_that_was_deleted_afterwards()
                 story.step(Step::Restore(SKARV)).step(Step::Wait(SKARV, pause_ms))
             };
             println!("{ending:?}, {at_once} at once, heard by {heard_by}, {pause_ms} ms");
-            reminded(restored(), heard_by).commit(&[SKARV, TERNE]).ends_with(&[], &[]);
+            // If the file was saved too, Skarv must first meet a site that has heard. That is the known issue
+            // `restored-site-repeats-renamed-file`, and this goes with its fix.
+            let is_reminded = heard_by != BERGEN && ending.iter().any(|act| matches!(act, Act::Write(..)));
+            let story = if is_reminded { restored().meet(SKARV, heard_by) } else { restored() };
+            story.commit(&[SKARV, TERNE]).ends_with(&[], &[]);
+            restored().meet(SKARV, heard_by).commit(&[SKARV, TERNE]).ends_with(&[], &[]);
             restored().meet(SKARV, LUNDE).commit(&[TERNE, SKARV]).ends_with(&[], &[]);
         }
     }
@@ -510,15 +506,15 @@ fn a_new_file_that_was_a_draft_on_a_backup_stays_deleted() {
 }
 
 #[test]
-fn a_rename_that_has_to_be_sealed_again_meets_what_followed_it_as_another_sites_would() {
+fn a_rename_that_has_to_be_sealed_again_undoes_nothing_that_followed_it() {
     let restored = |then: &[Act]| {
         let story =
             Story::after(&[write("a", "old")]).begin(SKARV, &[mv("a", "b")]).step(Step::Backup(SKARV));
         story.at(SKARV, then).settle().step(Step::Restore(SKARV)).step(Step::Seal(SKARV)).settle()
     };
     restored(&[]).ends_with(&["b=old"], &[]);
-    restored(&[mv("b", "c")]).ends_with(&["c=old"], &["move-move c: Skarv wanted b"]);
-    restored(&[rm("b")]).ends_with(&["b=old"], &["move-delete b: Skarv"]);
+    restored(&[mv("b", "c")]).ends_with(&["c=old"], &[]);
+    restored(&[rm("b")]).ends_with(&[], &[]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use hawser_model::{Attrs, Body, EntryId, Name, Time};
 use hawser_replica::{Batch, Command, CommitRun, Commits, EFFORT, Log, Message, Signature, execute};
 use hawser_sim::Metered;
 use hawser_sim::history::PRIMARY;
-use hawser_sim::hostile::{BYSTANDER, Replica, VICTIM};
+use hawser_sim::hostile::{BYSTANDER, LIAR, Replica, VICTIM};
 use hawser_sim::shown::content;
 use hawser_tree::storage::{MemoryRows, Rows, Scan, Table};
 use hawser_tree::{At, Call, Ino, RenameMode, View};
@@ -210,4 +210,45 @@ fn a_large_command_gives_the_same_on_many_threads_as_on_one_and_as_its_batches_d
         (view.totals().digest, view.totals().incoming_bytes, Vec::from_iter(view.wants(None)))
     };
     assert!(state(&site) == state(&singly));
+}
+
+#[test]
+fn a_file_stands_in_for_a_backup_that_came_earlier_among_a_thousand_incoming_files() {
+    let [mut site, mut primary, mut editor, mut mover] = [VICTIM, PRIMARY, LIAR, BYSTANDER].map(Replica::new);
+    let call = |site: &mut Replica, call| {
+        site.execute(&Command::Call { uid: 0, call }).unwrap();
+        site.execute(&Command::Seal).unwrap();
+    };
+    let create = |name: &str| {
+        let (at, body) = (at(Ino::ROOT, name), Body::File(content(name)));
+        Call::Create { at, body, attrs: Attrs::default(), held_by: None, basis: None }
+    };
+    let find = |site: &Replica, name| View::new(&site.rows).lookup(Ino::ROOT, &Name::new(name).unwrap());
+    let rename = |from, to| {
+        let (from, to, mode) = (at(Ino::ROOT, from), at(Ino::ROOT, to), RenameMode::Replace);
+        Call::Rename { from, to, mode, basis: None, remover: None, just_closed: false }
+    };
+    call(&mut primary, create("hull"));
+    for site in [&mut site, &mut editor, &mut mover] {
+        site.trade(&mut primary);
+        let wanted = View::new(&site.rows).wants(None).map(|want| want.seen).collect();
+        site.execute(&Command::Land(wanted)).unwrap();
+    }
+    (0..1_000).for_each(|file| call(&mut editor, create(&format!("file {file}"))));
+    for (site, text) in [(&mut primary, "ashore"), (&mut editor, "at sea")] {
+        call(site, Call::overwrite(find(site, "hull").unwrap().ino, content(text), Time(1)));
+    }
+    call(&mut editor, rename("hull", "hull.bak"));
+    call(&mut mover, rename("hull", "moved"));
+
+    // The move defeats the delete that goes with the backup, until the delete is committed first.
+    site.trade(&mut mover);
+    site.trade(&mut editor);
+    assert_eq!(find(&site, "moved").map(|it| it.body), Ok(Body::File(content("hull"))));
+    editor.trade(&mut primary);
+    site.trade(&mut primary);
+    // Even then the file holds its name for the primary's save, until that is to have another.
+    call(&mut mover, rename("moved", "moved on"));
+    site.trade(&mut mover);
+    assert_eq!(find(&site, "hull.bak").map(|it| it.body), Ok(Body::File(content("hull"))));
 }

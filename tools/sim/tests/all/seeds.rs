@@ -3,8 +3,8 @@
 use std::fs;
 use std::path::Path;
 
-use hawser_sim::LATER_SEEDS;
 use hawser_sim::history::History;
+use hawser_sim::{GROUP_SEEDS, LATER_SEEDS, PREVIEW_SEEDS};
 use rayon::prelude::*;
 
 #[test]
@@ -26,6 +26,28 @@ fn so_do_seeds_in_which_nodes_stall_and_living_sites_are_retired() {
     for name in ["draft: a name waits for a stalled node", "office: living site retired"] {
         assert!(report.tally.get(name) > 0, "this never happened: {name}");
     }
+}
+
+#[test]
+fn so_do_seeds_in_which_sites_see_changes_ahead_of_their_logs() {
+    let report = hawser_sim::run_seeds(PREVIEW_SEEDS.start..PREVIEW_SEEDS.start + 500, 1);
+    if let Some(failure) = report.failures.into_iter().next() {
+        panic!("{}", failure.shrunk());
+    }
+    for name in
+        ["a step is logged", "another file is in the way", "declined", "entries were lost", "given up"]
+    {
+        assert!(report.tally.get(&format!("ahead: {name}")) > 0, "this never happened: {name}");
+    }
+}
+
+#[test]
+fn so_do_seeds_in_which_members_of_a_group_make_the_same_folders() {
+    let report = hawser_sim::run_seeds(GROUP_SEEDS.start..GROUP_SEEDS.start + 200, 1);
+    if let Some(failure) = report.failures.into_iter().next() {
+        panic!("{}", failure.shrunk());
+    }
+    assert!(report.tally.get("call: rights changed on a folder of two owners") > 0);
 }
 
 #[test]

@@ -106,13 +106,13 @@ fn primary_restored_with(draft: &[Act], then: &[Act], later: &[Act]) -> Story {
 fn a_restored_primary_undoes_no_rename_that_it_had_committed() {
     let story = primary_restored_with(&[mv("a", "b")], &[mv("b", "c")], &[mv("c", "d")]).settle();
     assert_eq!(Log::new(story.0.rows(SKARV)).commits_taken_back(), 0);
-    story.ends_with(&["d=old"], &["move-move d: Bergen wanted b"]);
+    story.ends_with(&["d=old"], &[]);
 }
 
 #[test]
 fn the_newest_version_keeps_its_name_when_a_restored_primary_commits_an_older_draft() {
     let story = primary_restored_with(&[write("f", "first")], &[], &[write("f", "second")]).settle();
-    story.shows(BERGEN, &["a=old", "f=second", "f (conflict from Bergen)=first"]);
+    story.shows(BERGEN, &["a=old", "f=second"]);
 }
 
 #[test]
@@ -122,7 +122,7 @@ fn one_vessels_save_does_not_put_a_restored_primary_before_all_that_it_had_commi
     let story = story.at(BERGEN, &[mv("b", "c")]).at(BERGEN, &[mv("c", "d")]).at(BERGEN, &work);
     let story = story.meet(SKARV, BERGEN).step(Step::Restore(BERGEN)).at(BERGEN, &[]).at(BERGEN, &[]);
     let story = story.at(LUNDE, &[write("note", "vessel")]).meet(LUNDE, BERGEN).meet(SKARV, BERGEN).settle();
-    story.ends_with(&["d=19", "note=vessel"], &["move-move d: Bergen wanted b"]);
+    story.ends_with(&["d=19", "note=vessel"], &[]);
 }
 
 #[test]

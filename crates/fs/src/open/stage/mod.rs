@@ -165,6 +165,11 @@ impl Stage {
         has_only_appended
     }
 
+    /// It now applies to an empty file.
+    pub fn leave_out_base(&mut self) {
+        self.cut = Some(0);
+    }
+
     /// Whether it leaves all of any base as it is.
     pub fn only_appends(&self) -> bool {
         self.appending

@@ -1,6 +1,6 @@
 //! One stream of any length as its difference from another, in bounded memory.
 //!
-//! The new stream is cut into segments. Each is a zstd frame that refers to a window of the old stream,
+//! The new stream is cut into segments. Each is compressed against a window of the old stream,
 //! and says how far that window has moved on. So 100 MB become four segments, whatever was inserted.
 
 use std::io::{self, Read, Write};
@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use zstd::stream::{Decoder, Encoder};
-use zstd::zstd_safe::{CParameter, Strategy};
+use zstd::zstd_safe::CParameter;
 
 /// How much of each stream is in memory. Both ends must use the same.
 #[derive(Clone, Copy)]
@@ -29,50 +29,56 @@ const PROBE_BYTES: usize = 256;
 pub enum Level {
     Quickest,
     Usual,
+    /// By [`hawser_squeeze`], which takes as long to undo. The others are zstd's.
     Hard,
-    Hardest,
 }
-
-/// How much is compressed between two looks at the clock.
-const STEP_BYTES: usize = 256 << 10;
 
 struct Window<R> {
     old: R,
+    /// Part of the old stream, and then a segment of the new.
     bytes: Vec<u8>,
+    old_bytes: usize,
 }
 
 impl<R: Read> Window<R> {
-    fn advance(&mut self, skip: usize, spans: Spans) -> io::Result<()> {
-        self.bytes.drain(..skip.min(self.bytes.len()));
-        let room = spans.window - self.bytes.len();
-        self.old.by_ref().take(room as u64).read_to_end(&mut self.bytes).map(drop)
+    fn new(old: R, spans: Spans) -> Self {
+        // Growing would leave copies behind, and what is never touched takes no memory.
+        Self { old, bytes: Vec::with_capacity(spans.window + spans.segment), old_bytes: 0 }
     }
 
-    /// How far to move on, so that what follows `segment` lies in the middle. Nothing, if all of it is new.
-    fn skip_after(&self, segment: &[u8], spans: Spans) -> usize {
-        let end_by = |probe: usize| {
-            let start = segment.len().checked_sub(PROBE_BYTES + probe * segment.len() / PROBES)?;
-            let mut places = memchr::memmem::find_iter(&self.bytes, &segment[start..][..PROBE_BYTES]);
-            let (place, None) = (places.next()?, places.next()) else { return Some(None) };
-            Some(Some(place + segment.len() - start))
-        };
-        let ends = Vec::from_iter((0..PROBES).filter_map(end_by));
-        // Pieces that occur many times say only that the streams still run side by side.
-        let end = ends.iter().flatten().next().copied();
-        let margin = (spans.window - spans.segment) / 2;
-        match end {
-            Some(end) => end.saturating_sub(margin),
-            None if ends.is_empty() => segment.len() / 4,
-            None => segment.len(),
-        }
+    /// Also drops the segment.
+    fn advance(&mut self, skip: usize, spans: Spans) -> io::Result<()> {
+        self.bytes.truncate(self.old_bytes);
+        self.bytes.drain(..skip.min(self.old_bytes));
+        let room = spans.window - self.bytes.len();
+        self.old.by_ref().take(room as u64).read_to_end(&mut self.bytes)?;
+        self.old_bytes = self.bytes.len();
+        Ok(())
+    }
+}
+
+/// How far to move `window` on, so that what follows `segment` lies in the middle. Little, if all of it is new.
+fn skip_after(window: &[u8], segment: &[u8], spans: Spans) -> usize {
+    let end_by = |probe: usize| {
+        let start = segment.len().checked_sub(PROBE_BYTES + probe * segment.len() / PROBES)?;
+        let mut places = memchr::memmem::find_iter(window, &segment[start..][..PROBE_BYTES]);
+        let (place, None) = (places.next()?, places.next()) else { return Some(None) };
+        Some(Some(place + segment.len() - start))
+    };
+    let ends = Vec::from_iter((0..PROBES).filter_map(end_by));
+    // Pieces that occur many times say only that the streams still run side by side.
+    let end = ends.iter().flatten().next().copied();
+    let margin = (spans.window - spans.segment) / 2;
+    match end {
+        Some(end) => end.saturating_sub(margin),
+        None if ends.is_empty() => segment.len() / 4,
+        None => segment.len(),
     }
 }
 
 /// Takes the new stream, and writes the difference.
 pub struct Differ<R, W> {
     window: Window<R>,
-    segment: Vec<u8>,
-    skip: usize,
     level: Level,
     /// Writing fails with `TimedOut` after this.
     pub deadline: Option<Instant>,
@@ -81,16 +87,9 @@ pub struct Differ<R, W> {
 }
 
 impl<R: Read, W: Write> Differ<R, W> {
-    pub fn new(old: R, level: Level, spans: Spans, out: W) -> Self {
-        Self {
-            window: Window { old, bytes: Vec::new() },
-            segment: Vec::new(),
-            skip: 0,
-            level,
-            deadline: None,
-            spans,
-            out,
-        }
+    pub fn new(old: R, level: Level, spans: Spans, out: W) -> io::Result<Self> {
+        let mut differ = Self { window: Window::new(old, spans), level, deadline: None, spans, out };
+        differ.open_segment(0).map(|()| differ)
     }
 
     pub fn finish(mut self) -> io::Result<W> {
@@ -98,23 +97,27 @@ impl<R: Read, W: Write> Differ<R, W> {
         Ok(self.out)
     }
 
+    fn open_segment(&mut self, skip: usize) -> io::Result<()> {
+        self.out.write_all(&(skip as u32).to_le_bytes())?;
+        self.window.advance(skip, self.spans)
+    }
+
     fn close_segment(&mut self) -> io::Result<()> {
-        self.window.advance(self.skip, self.spans)?;
-        let frame = compress(&self.window.bytes, &self.segment, self.level, self.deadline)?;
-        self.out.write_all(&(self.skip as u32).to_le_bytes())?;
+        let frame = compress(&self.window.bytes, self.window.old_bytes, self.level, self.deadline)?;
         write_field(&mut self.out, &frame)
     }
 }
 
 impl<R: Read, W: Write> Write for Differ<R, W> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.segment.len() == self.spans.segment {
+        let (old, segment) = self.window.bytes.split_at(self.window.old_bytes);
+        if segment.len() == self.spans.segment {
+            let skip = skip_after(old, segment, self.spans);
             self.close_segment()?;
-            self.skip = self.window.skip_after(&self.segment, self.spans);
-            self.segment.clear();
+            self.open_segment(skip)?;
         }
-        let count = bytes.len().min(self.spans.segment - self.segment.len());
-        self.segment.extend_from_slice(&bytes[..count]);
+        let count = bytes.len().min(self.window.old_bytes + self.spans.segment - self.window.bytes.len());
+        self.window.bytes.extend_from_slice(&bytes[..count]);
         Ok(count)
     }
 
@@ -123,30 +126,18 @@ impl<R: Read, W: Write> Write for Differ<R, W> {
     }
 }
 
-fn compress(old: &[u8], new: &[u8], level: Level, deadline: Option<Instant>) -> io::Result<Vec<u8>> {
-    // zstd's own level 19 searches so deep that a sheet of numbers takes ten times as long as a drawing.
-    let (number, search) = match level {
-        Level::Quickest => (3, None),
-        Level::Usual => (7, None),
-        Level::Hard => (19, Some((2, 32))),
-        Level::Hardest => (19, Some((4, 128))),
-    };
-    let mut encoder = Encoder::with_ref_prefix(Vec::new(), number, old)?;
-    if let Some((depth_log, good_length)) = search {
-        encoder.set_parameter(CParameter::Strategy(Strategy::ZSTD_btultra))?;
-        encoder.set_parameter(CParameter::SearchLog(depth_log))?;
-        encoder.set_parameter(CParameter::TargetLength(good_length))?;
+fn compress(bytes: &[u8], old_bytes: usize, level: Level, deadline: Option<Instant>) -> io::Result<Vec<u8>> {
+    if level == Level::Hard {
+        let is_in_time = || deadline.is_none_or(|deadline| Instant::now() <= deadline);
+        return hawser_squeeze::squeeze(bytes, old_bytes, is_in_time).ok_or(io::ErrorKind::TimedOut.into());
     }
+    let (old, new) = bytes.split_at(old_bytes);
+    let mut encoder = Encoder::with_ref_prefix(Vec::new(), if level == Level::Usual { 7 } else { 3 }, old)?;
     let reach = (old.len() + new.len()).next_power_of_two().ilog2();
     encoder.set_parameter(CParameter::WindowLog(reach.clamp(10, WINDOW_LOG)))?;
     encoder.long_distance_matching(true)?;
     encoder.set_pledged_src_size(Some(new.len() as u64))?;
-    for step in new.chunks(STEP_BYTES) {
-        if deadline.is_some_and(|deadline| Instant::now() > deadline) {
-            return Err(io::ErrorKind::TimedOut.into());
-        }
-        encoder.write_all(step)?;
-    }
+    encoder.write_all(new)?;
     encoder.finish()
 }
 
@@ -154,38 +145,44 @@ fn compress(old: &[u8], new: &[u8], level: Level, deadline: Option<Instant>) -> 
 pub struct Patcher<R, D> {
     window: Window<R>,
     difference: D,
-    segment: io::Cursor<Vec<u8>>,
+    level: Level,
+    /// Where in the window the next read begins.
+    at: usize,
     spans: Spans,
 }
 
 impl<R: Read, D: io::BufRead> Patcher<R, D> {
-    pub fn new(old: R, spans: Spans, difference: D) -> Self {
-        Self { window: Window { old, bytes: Vec::new() }, difference, segment: Default::default(), spans }
+    pub fn new(old: R, level: Level, spans: Spans, difference: D) -> Self {
+        Self { window: Window::new(old, spans), difference, level, at: 0, spans }
     }
 
     fn open_segment(&mut self) -> io::Result<()> {
         let most = self.spans.segment;
         self.window.advance(read_number(&mut self.difference)?, self.spans)?;
-        let frame = read_field(&mut self.difference, zstd::zstd_safe::compress_bound(most))?;
-        let mut decoder = Decoder::with_ref_prefix(frame.as_slice(), &self.window.bytes)?.single_frame();
-        decoder.window_log_max(WINDOW_LOG)?;
-        let mut segment = std::mem::take(&mut self.segment).into_inner();
-        segment.clear();
-        if decoder.take(most as u64 + 1).read_to_end(&mut segment)? > most {
-            return Err(io::Error::other("a segment of a patch is too long"));
-        }
-        self.segment = io::Cursor::new(segment);
-        Ok(())
+        self.at = self.window.old_bytes;
+        let frame = read_field(&mut self.difference, 2 * most)?;
+        let is_sound = if self.level == Level::Hard {
+            hawser_squeeze::restore(&frame, &mut self.window.bytes, most).is_some()
+        } else {
+            let mut decoder = Decoder::with_ref_prefix(frame.as_slice(), &self.window.bytes)?.single_frame();
+            decoder.window_log_max(WINDOW_LOG)?;
+            let mut segment = Vec::new();
+            decoder.take(most as u64 + 1).read_to_end(&mut segment)?;
+            self.window.bytes.extend_from_slice(&segment);
+            segment.len() <= most
+        };
+        is_sound.then_some(()).ok_or_else(|| io::Error::other("a segment of a patch is malformed"))
     }
 }
 
 impl<R: Read, D: io::BufRead> Read for Patcher<R, D> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let is_spent = self.segment.position() == self.segment.get_ref().len() as u64;
-        if is_spent && !self.difference.fill_buf()?.is_empty() {
+        if self.at == self.window.bytes.len() && !self.difference.fill_buf()?.is_empty() {
             self.open_segment()?;
         }
-        self.segment.read(buffer)
+        let count = self.window.bytes.get(self.at..).unwrap_or_default().read(buffer)?;
+        self.at += count;
+        Ok(count)
     }
 }
 
@@ -218,14 +215,14 @@ mod tests {
     const SMALL: Spans = Spans { segment: 32 << 10, window: 64 << 10 };
 
     fn differ(old: &[u8], new: &[u8]) -> Vec<u8> {
-        let mut differ = Differ::new(old, Level::Quickest, SMALL, Vec::new());
+        let mut differ = Differ::new(old, Level::Quickest, SMALL, Vec::new()).unwrap();
         differ.write_all(new).unwrap();
         differ.finish().unwrap()
     }
 
     fn patch(old: &[u8], difference: &[u8]) -> io::Result<Vec<u8>> {
         let mut new = Vec::new();
-        Patcher::new(old, SMALL, difference).read_to_end(&mut new).map(|_| new)
+        Patcher::new(old, Level::Quickest, SMALL, difference).read_to_end(&mut new).map(|_| new)
     }
 
     #[test]
@@ -242,7 +239,7 @@ mod tests {
 
     #[test]
     fn compressing_stops_at_its_deadline() {
-        let mut differ = Differ::new(io::empty(), Level::Hardest, SMALL, Vec::new());
+        let mut differ = Differ::new(io::empty(), Level::Hard, SMALL, Vec::new()).unwrap();
         differ.deadline = Instant::now().checked_sub(std::time::Duration::from_millis(1));
         differ.write_all(b"hull").unwrap();
         assert_eq!(differ.finish().unwrap_err().kind(), io::ErrorKind::TimedOut);

@@ -60,7 +60,7 @@ impl Counter {
                 Errand::Hurry(file) => desk.hurry(file),
             }
         }
-        let link = LinkState { rate: bulk.rate() as f64, is_busy: !queue.lock().is_empty(Way::Bulk) };
+        let link = LinkState { rate: bulk.rate() as f64, asks: queue.lock().len(Way::Bulk) };
         let (ready, desk) = blocking(move || (desk.step(wishes, link), desk)).await;
         self.desk = Some(desk);
         let is_due = self.reassured_at.elapsed() >= REASSURE_EVERY;
@@ -76,11 +76,9 @@ pub async fn rebuild_all(shared: &Shared, mut rebuilds: mpsc::UnboundedReceiver<
     let mut running = JoinSet::new();
     while let Some((key, rebuild)) = rebuilds.recv().await {
         while running.try_join_next().is_some() {}
-        let (workshop, inputs, content) =
-            (Arc::clone(&shared.workshop), shared.inputs.clone(), rebuild.content);
+        let (workshop, inputs) = (Arc::clone(&shared.workshop), shared.inputs.clone());
         running.spawn(async move {
-            workshop.rebuild(rebuild).await;
-            let _ = inputs.send(Input::Rebuilt(key, content));
+            let _ = inputs.send(Input::Rebuilt(key, workshop.rebuild(rebuild).await));
         });
     }
 }

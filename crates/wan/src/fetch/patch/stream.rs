@@ -1,6 +1,7 @@
 //! Stored content and other threads, as readers and writers.
 
 use std::io::{self, BufRead, Read, Write};
+use std::ops::Range;
 use std::sync::mpsc;
 use std::thread::Scope;
 
@@ -17,14 +18,21 @@ pub struct Pieces<'a> {
 }
 
 impl<'a> Pieces<'a> {
-    /// No content reads as empty.
-    pub fn of(store: &'a Store, content: Option<Content>) -> Self {
-        let content = content.unwrap_or(Content::EMPTY);
-        let read = move |offset| store.read(content, offset, PIECE_BYTES).map_err(io::Error::other);
+    pub fn of(store: &'a Store, content: Content, range: Range<u64>) -> Self {
+        let end = range.end.min(content.size);
+        let read = move |offset: u64| {
+            store
+                .read(content, offset, (end - offset).min(PIECE_BYTES as u64) as usize)
+                .map_err(io::Error::other)
+        };
         Self {
-            pieces: Box::new((0..content.size).step_by(PIECE_BYTES).map(read)),
+            pieces: Box::new((range.start..end).step_by(PIECE_BYTES).map(read)),
             current: Default::default(),
         }
+    }
+
+    pub fn none() -> Self {
+        Self { pieces: Box::new(std::iter::empty()), current: Default::default() }
     }
 
     /// What `write` writes, on a thread that keeps a little ahead, and ends when this is dropped.

@@ -4,7 +4,8 @@
 //! it, until it has lain unused or the disk gets tight.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use hawser_content::{Pin, Store};
@@ -12,14 +13,15 @@ use hawser_model::Content;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 
-use super::Offer;
+use super::Patch;
 use super::craft::{self, Pair, Terms};
+use super::slice::{self, Slice};
 use super::stream::contained;
 
-/// Each takes some 200 MB while it compresses hard.
+/// Each takes some 60 MB.
 const MAX_THREADS: usize = 8;
 
-/// A file of this size takes up to 700 MB, and a long time.
+/// A slice of this size, which only a file that cannot be cut has, takes up to 700 MB, and a long time.
 const LARGE_BYTES: u64 = 16 << 20;
 
 /// How long an unused patch is kept, and besides as long as a poor link would take over it.
@@ -39,18 +41,30 @@ pub enum Haste {
     Nobody,
 }
 
+/// How far the work on one slice has come.
+#[derive(Clone)]
 pub enum Stock {
-    Absent,
+    /// Without the slice, if the file has yet to be cut.
+    Absent(Option<Arc<Slice>>),
     Making,
     /// `None` if plain blobs do as well.
-    Made(Option<Offer>),
+    Made(Option<Arc<(Patch, Pin)>>),
 }
 
 /// A patch that has arrived.
 pub struct Rebuild {
     pub content: Content,
-    pub offer: Offer,
+    pub base: Option<Content>,
+    pub patch: Patch,
     pub is_pressing: bool,
+}
+
+/// What has come of it.
+pub struct Rebuilt {
+    pub content: Content,
+    /// Of its range.
+    pub start: u64,
+    pub made: Option<Pin>,
 }
 
 pub struct Workshop {
@@ -65,8 +79,8 @@ pub struct Workshop {
 
 struct Item {
     base: Option<Content>,
-    /// Absent while it is being made.
-    made: Option<Option<(Offer, Pin)>>,
+    /// In the order of the file. What lies between them goes as plain blobs.
+    slices: Vec<(Range<u64>, Stock)>,
     used_at: Instant,
 }
 
@@ -75,37 +89,54 @@ struct Benches {
     pressing: Arc<Semaphore>,
     usual: Arc<Semaphore>,
     large: Arc<Semaphore>,
+    /// Work that nobody waits for has its own, since it may hardly get a processor.
+    idle: Arc<Semaphore>,
 }
 
 impl Benches {
     fn new(threads: usize) -> Self {
-        let [pressing, usual, large] =
-            [4, threads, threads.div_ceil(2)].map(|count| Semaphore::new(count).into());
-        Self { pressing, usual, large }
+        let [pressing, usual, large, idle] =
+            [4, threads, threads.div_ceil(4), threads.div_ceil(4)].map(|count| Semaphore::new(count).into());
+        Self { pressing, usual, large, idle }
     }
 
-    fn for_work(&self, content: Content, haste: Haste) -> Arc<Semaphore> {
+    fn for_work(&self, range: &Range<u64>, haste: Haste) -> Arc<Semaphore> {
         Arc::clone(match haste {
-            _ if content.size >= LARGE_BYTES => &self.large,
+            Haste::Nobody => &self.idle,
+            _ if range.end.saturating_sub(range.start) >= LARGE_BYTES => &self.large,
             Haste::Person => &self.pressing,
-            Haste::Link | Haste::Nobody => &self.usual,
+            Haste::Link => &self.usual,
         })
     }
 }
 
 impl Item {
-    fn offer(&self) -> Option<&Offer> {
-        Some(&self.made.as_ref()?.as_ref()?.0)
+    fn bytes(&self) -> u64 {
+        let bytes = |stock: &Stock| if let Stock::Made(Some(made)) = stock { made.0.content.size } else { 0 };
+        self.slices.iter().map(|(_, stock)| bytes(stock)).sum()
     }
 
-    fn bytes(&self) -> u64 {
-        self.offer().map_or(0, |offer| offer.patch.size)
+    /// Puts these in the place of all that lies in `range`.
+    fn replace(&mut self, range: &Range<u64>, slices: impl IntoIterator<Item = (Range<u64>, Stock)>) {
+        let first = self.slices.partition_point(|(it, _)| it.end <= range.start);
+        let end = self.slices.partition_point(|(it, _)| it.start < range.end);
+        self.slices.splice(first..end.max(first), slices);
     }
+}
+
+/// How many patches this machine makes at once, or applies.
+pub fn threads() -> u8 {
+    static THREADS: LazyLock<usize> =
+        LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
+    MAX_THREADS.min(*THREADS) as u8
 }
 
 impl Workshop {
     pub fn new(store: Store) -> Arc<Self> {
-        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+        Self::with_threads(store, threads().into())
+    }
+
+    pub fn with_threads(store: Store, threads: usize) -> Arc<Self> {
         let (making, rebuilding) = (Benches::new(threads), Benches::new(threads));
         Arc::new(Self {
             store,
@@ -121,25 +152,52 @@ impl Workshop {
         self.threads
     }
 
-    /// What there is for `pair`, or with `any_base`, for its content.
-    pub fn stock(&self, pair: Pair, any_base: bool) -> Stock {
-        let mut shelf = self.shelf.lock();
-        let items = shelf.get_mut(&pair.content).into_iter().flatten();
-        let fitting = items.filter(|item| item.base == pair.base || any_base && item.offer().is_some());
-        let Some(item) = fitting.max_by_key(|item| item.base == pair.base) else { return Stock::Absent };
-        item.used_at = Instant::now();
-        if item.made.is_some() { Stock::Made(item.offer().cloned()) } else { Stock::Making }
+    /// `pair`, or if there is nothing for that, one with the same content that has patches.
+    pub fn with_any_base(&self, pair: Pair) -> Pair {
+        let shelf = self.shelf.lock();
+        let items = shelf.get(&pair.content).into_iter().flatten();
+        let fitting = items.filter(|item| item.base == pair.base || item.bytes() > 0);
+        fitting
+            .max_by_key(|item| item.base == pair.base)
+            .map_or(pair, |item| Pair { base: item.base, ..pair })
     }
 
-    /// Begins to make a patch, and says so, if a thread is free.
-    pub fn begin(self: &Arc<Self>, pair: Pair, terms: Terms, haste: Haste) -> bool {
-        let Ok(bench) = self.making.for_work(pair.content, haste).try_acquire_owned() else { return false };
-        if self.shelve(pair, None) {
+    /// What there is for each slice of `pair`.
+    pub fn stock(&self, pair: Pair) -> Vec<(Range<u64>, Stock)> {
+        let mut shelf = self.shelf.lock();
+        let Some(item) = shelf.get_mut(&pair.content).into_iter().flatten().find(|it| it.base == pair.base)
+        else {
+            return vec![(0..pair.content.size, Stock::Absent(None))];
+        };
+        item.used_at = Instant::now();
+        item.slices.clone()
+    }
+
+    fn with_item<T>(&self, Pair { content, base }: Pair, change: impl FnOnce(&mut Item) -> T) -> T {
+        let (mut shelf, used_at) = (self.shelf.lock(), Instant::now());
+        let items = shelf.entry(content).or_default();
+        let place = items.iter().position(|item| item.base == base).unwrap_or(items.len());
+        items.extend((place == items.len()).then(|| Item { base, slices: Vec::new(), used_at }));
+        items[place].used_at = used_at;
+        change(&mut items[place])
+    }
+
+    /// Begins work on what is absent in `range`, and says so, if a thread is free.
+    pub fn begin(self: &Arc<Self>, pair: Pair, range: Range<u64>, terms: Terms, haste: Haste) -> bool {
+        let Ok(bench) = self.making.for_work(&range, haste).try_acquire_owned() else { return false };
+        let before = self.with_item(pair, |item| {
+            item.slices.extend(item.slices.is_empty().then_some((0..pair.content.size, Stock::Absent(None))));
+            let is_it = |(it, stock): &&mut (_, _)| *it == range && matches!(stock, Stock::Absent(_));
+            Some(std::mem::replace(&mut item.slices.iter_mut().find(is_it)?.1, Stock::Making))
+        });
+        if let Some(Stock::Absent(slice)) = before {
             let workshop = Arc::clone(self);
             work(bench, haste, move |bench| {
-                let made = contained(|| craft::make(&workshop.store, pair, terms));
+                let made = contained(|| workshop.cut_or_make(pair, slice, terms));
                 let made = made.inspect_err(|error| tracing::debug!(?pair, %error, "no patch could be made"));
-                workshop.shelve(pair, Some(made.ok().flatten()));
+                let made = made.ok().filter(|made| !made.is_empty());
+                let made = made.unwrap_or_else(|| vec![(range.clone(), Stock::Made(None))]);
+                workshop.with_item(pair, |item| item.replace(&range, made));
                 drop(bench);
                 workshop.finished.send_replace(());
             });
@@ -147,36 +205,41 @@ impl Workshop {
         true
     }
 
-    /// Stores the file if it can, and then keeps its patch for whoever asks this site next.
-    pub async fn rebuild(self: Arc<Self>, Rebuild { content, offer, is_pressing }: Rebuild) {
-        let haste = if is_pressing { Haste::Person } else { Haste::Link };
-        let Ok(bench) = self.rebuilding.for_work(content, haste).acquire_owned().await else { return };
-        let (reply, rebuilt) = oneshot::channel();
-        work(bench, haste, move |_bench| match contained(|| craft::rebuild(&self.store, content, &offer)) {
-            Ok(pin) => {
-                let (pair, patch) = (Pair { content, base: offer.base }, self.store.pin(offer.patch));
-                self.shelve(pair, Some(Some((offer, patch))));
-                drop(reply.send(pin));
-            }
-            Err(error) => {
-                tracing::info!(?content, %error, "a patch could not be applied; fetching plain bytes")
-            }
-        });
-        drop(rebuilt.await);
+    fn cut_or_make(
+        &self,
+        pair: Pair,
+        slice: Option<Arc<Slice>>,
+        terms: Terms,
+    ) -> std::io::Result<Vec<(Range<u64>, Stock)>> {
+        let slices = match slice {
+            Some(slice) => vec![slice],
+            None => slice::slices(&self.store, pair)?.into_iter().map(Arc::new).collect(),
+        };
+        if let [only] = slices.as_slice() {
+            let made = craft::make(&self.store, pair, only, terms)?;
+            return Ok(vec![(only.range.clone(), Stock::Made(made.map(Arc::new)))]);
+        }
+        Ok(slices.into_iter().map(|slice| (slice.range.clone(), Stock::Absent(Some(slice)))).collect())
     }
 
-    /// Returns whether the pair is new.
-    fn shelve(&self, pair: Pair, made: Option<Option<(Offer, Pin)>>) -> bool {
-        let mut shelf = self.shelf.lock();
-        let items = shelf.entry(pair.content).or_default();
-        let Some(item) = items.iter_mut().find(|item| item.base == pair.base) else {
-            items.push(Item { base: pair.base, made, used_at: Instant::now() });
-            return true;
-        };
-        if made.is_some() {
-            (item.made, item.used_at) = (made, Instant::now());
+    /// Stores what the patch makes, if it can, and then keeps the patch for whoever asks this site next.
+    pub async fn rebuild(self: Arc<Self>, Rebuild { content, base, patch, is_pressing }: Rebuild) -> Rebuilt {
+        let (haste, range) = (if is_pressing { Haste::Person } else { Haste::Link }, patch.range.clone());
+        let ((reply, made), pair, start) = (oneshot::channel(), Pair { content, base }, range.start);
+        if let Ok(bench) = self.rebuilding.for_work(&range, haste).acquire_owned().await {
+            work(bench, haste, move |_bench| match contained(|| craft::rebuild(&self.store, pair, &patch)) {
+                Ok(made) => {
+                    let pin = self.store.pin(patch.content);
+                    let stock = Stock::Made(Some((patch, pin).into()));
+                    self.with_item(pair, |item| item.replace(&range, [(range.clone(), stock)]));
+                    drop(reply.send(made));
+                }
+                Err(error) => {
+                    tracing::info!(?content, %error, "a patch could not be applied; fetching plain bytes")
+                }
+            });
         }
-        false
+        Rebuilt { content, start, made: made.await.ok() }
     }
 
     /// Forgets all patches that lead to `content`.
@@ -198,7 +261,7 @@ impl Workshop {
         shelf.retain(|_, items| {
             items.retain(|item| {
                 let life = KEPT_FOR + Duration::from_secs(item.bytes() / POOR_BYTES_PER_SECOND);
-                item.made.is_none()
+                item.slices.iter().any(|(_, stock)| matches!(stock, Stock::Making))
                     || item.used_at.elapsed() < life && first_unfit.is_none_or(|(at, _)| item.used_at > at)
             });
             !items.is_empty()
@@ -219,7 +282,7 @@ fn work(bench: OwnedSemaphorePermit, haste: Haste, task: impl FnOnce(OwnedSemaph
     let run = move || task.lock().take().into_iter().for_each(|task| task());
     let spare = run.clone();
     let spawned = std::thread::Builder::new().name("patches".to_owned()).spawn(move || {
-        let _ = rustix::process::nice(niceness);
+        hawser_net::bulk::set_niceness(niceness);
         run();
     });
     if spawned.is_err() {

@@ -1,10 +1,10 @@
 //! Which wants become jobs, and in which class.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use hawser_content::{Assembly, Blob, BlobId, Purpose};
-use hawser_model::ObjectId;
+use hawser_model::{ObjectId, SiteId};
 use hawser_replica::Horizon;
 
 use super::{Puller, Wants};
@@ -25,6 +25,9 @@ const MAX_SUSPENDED: usize = 64;
 const SHORT_STEP: usize = 32;
 const SHORT_STEP_EVERY: Duration = Duration::from_secs(1);
 
+/// After any work, and with nothing else to wait for, the wants are walked this often. So one that was dropped costs only that long.
+const LOOK_OVER_EVERY: Duration = Duration::from_secs(15);
+
 /// How many fresh saves that nobody could supply are asked for again without waiting for a walk to find them.
 const MAX_UNSUPPLIED: usize = 1024;
 
@@ -41,6 +44,8 @@ pub(super) struct Intake {
     /// Objects whose wants may have changed since the last poll.
     changed: Vec<ObjectId>,
     pub fresh: Fresh,
+    /// Some entries of a backlog have yet to arrive.
+    is_log_short: bool,
     /// Fresh saves that nobody could supply, and when to ask for them again.
     unsupplied: Vec<ObjectId>,
     retries: Sweep,
@@ -48,6 +53,8 @@ pub(super) struct Intake {
     given_up: Vec<(Wanted, bool)>,
     pub backlogs: ByClass<Backlog>,
     swept_at: ByClass<Duration>,
+    /// See [`LOOK_OVER_EVERY`].
+    look_over_at: Option<Duration>,
     /// New files that are being given a moment to turn out temporary, oldest first.
     settling: VecDeque<(Duration, ObjectId)>,
     urgent: VecDeque<ObjectId>,
@@ -81,6 +88,13 @@ impl Puller {
         self.intake.fresh.handle_horizon(horizon);
     }
 
+    /// The backlog of these `authors`' entries, and of no others, is [still arriving](crate::fetch::log_first).
+    pub fn handle_entries_coming(&mut self, mut authors: BTreeSet<SiteId>) {
+        self.intake.is_log_short = !authors.is_empty();
+        authors.retain(|author| self.plan.is_narrow(self.plan.me) || self.plan.is_narrow(*author));
+        Class::BY_SIZE.into_iter().for_each(|class| self.intake.backlogs[class].hold_back(authors.clone()));
+    }
+
     pub fn handle_changed(&mut self, object: ObjectId) {
         self.intake.changed.push(object);
     }
@@ -95,6 +109,7 @@ impl Puller {
         Class::BY_SIZE.into_iter().for_each(|class| self.intake.sweeps[class].handle_new_source());
         self.intake.repairs.handle_new_source();
         self.intake.retries.handle_new_source();
+        self.used.has_new_folders |= self.terms.has_first();
     }
 
     /// The store has found more damage.
@@ -129,13 +144,18 @@ impl Puller {
                 self.hurry(wanted.key());
             }
         }
-        let idle = Vec::from_iter(Class::BY_SIZE.into_iter().filter(|&class| self.is_idle(class)));
+        let mut idle = Vec::from_iter(Class::BY_SIZE.into_iter().filter(|&class| self.is_idle(class, wants)));
         if self.intake.retries.poll(now).is_some() {
             self.intake.retries.advance(None);
             self.intake.changed.append(&mut self.intake.unsupplied);
         }
-        for object in std::mem::take(&mut self.intake.changed) {
-            self.review(now, object, wants.of(object));
+        let (mut changed, mut once) = (std::mem::take(&mut self.intake.changed), HashSet::new());
+        changed.retain(|object| once.insert(*object));
+        for (wanted, object) in wants.of_each(&changed).into_iter().zip(changed) {
+            for old in wanted.iter().filter(|it| self.intake.fresh.is_backlog(it)) {
+                idle.retain(|&class| class != old.class());
+            }
+            self.review(now, object, wanted);
         }
         while let Some((_, settled)) =
             self.intake.settling.pop_front_if(|(since, _)| now >= *since + SETTLE_FOR)
@@ -149,6 +169,7 @@ impl Puller {
         self.admit_fresh(now, &idle, wants);
         self.admit_used(now, wants);
         self.admit_backlog(now, Class::Used, wants);
+        self.look_over(now);
         for class in Class::BY_SIZE {
             self.sweep(now, class, wants);
             self.admit_backlog(now, class, wants);
@@ -219,16 +240,30 @@ impl Puller {
     }
 
     fn line_up(&mut self, now: Duration, wanted: Wanted) {
+        if self.goes_first(&wanted) {
+            return self.take_on(now, wanted, Class::Used);
+        }
         for wanted in self.intake.fresh.push(now, wanted) {
             self.join_backlog(wanted);
         }
     }
 
-    fn is_idle(&self, class: Class) -> bool {
-        self.active[class] + self.intake.backlogs[class].len() == 0
+    /// Whether there is no backlog: none in hand, none in the log to come, and none that a walk is about to find.
+    fn is_idle(&self, class: Class, wants: &dyn Wants) -> bool {
+        let walk_finds_any = || {
+            let (mut left, mut is_found) = (SWEEP_STEP, false);
+            wants.after(None, &mut |wanted| {
+                (left, is_found) = (left - 1, self.intake.fresh.is_backlog(&wanted));
+                left > 0 && !is_found
+            });
+            is_found
+        };
+        let sweep = &self.intake.sweeps[class];
+        let is_in_hand = self.active[class] + self.intake.backlogs[class].len() > 0;
+        !(is_in_hand || self.intake.is_log_short || sweep.has_misses() || sweep.is_due() && walk_finds_any())
     }
 
-    /// The `idle` classes had no backlog before this poll.
+    /// The `idle` classes have no backlog, but for what a flood has added in this poll.
     fn admit_fresh(&mut self, now: Duration, idle: &[Class], wants: &dyn Wants) {
         for class in Class::FRESH {
             while self.has_room(class)
@@ -240,13 +275,16 @@ impl Puller {
                 let is_behind = |job: &Job| {
                     !job.class.is_fresh() && job.wanted.is_some_and(|it| it.class() == Class::Small)
                 };
-                if self.jobs.get(&wanted.key()).is_some_and(is_behind) {
+                if self.jobs.get(&wanted.key()).is_some_and(|job| is_behind(job)) {
                     self.hurry(wanted.key());
                 }
             }
         }
         for &class in idle {
-            self.intake.fresh.take_bursts(now, class).into_iter().for_each(|it| self.join_backlog(it));
+            for wanted in self.intake.fresh.take_bursts(now, class) {
+                tracing::debug!(content = ?wanted.content, ?class, "a burst has nothing to pass");
+                self.join_backlog(wanted);
+            }
         }
     }
 
@@ -258,15 +296,37 @@ impl Puller {
     }
 
     fn admit_backlog(&mut self, now: Duration, class: Class, wants: &dyn Wants) {
-        for _ in 0..SWEEP_STEP {
+        self.intake.backlogs[class].shares_a_link =
+            self.plan.own.is_slow && self.plan.is_narrow(self.plan.me);
+        let mut read_ahead = HashMap::<_, Vec<Wanted>>::new();
+        for step in 0..SWEEP_STEP {
             let has_room = self.has_room(class);
             let backlog = &mut self.intake.backlogs[class];
             let Some((author, seen)) = backlog.next(now).filter(|_| has_room) else { return };
-            let wanted = wants.still(seen);
+            if !read_ahead.contains_key(&seen.object) {
+                let room = class.max_jobs().saturating_sub(self.active[class]).min(SWEEP_STEP - step);
+                let objects = backlog.upcoming(now, author, room);
+                read_ahead.extend(objects.iter().copied().zip(wants.of_each(&objects)));
+            }
+            let wanted = read_ahead[&seen.object].iter().copied().find(|wanted| wanted.seen == seen);
             backlog.pop(author);
             wanted.into_iter().for_each(|wanted| self.take_on(now, wanted, class));
         }
         self.actions.poll_again = true;
+    }
+
+    fn look_over(&mut self, now: Duration) {
+        let intake = &mut self.intake;
+        if intake.is_log_short || Class::ALL.into_iter().any(|class| intake.backlogs[class].len() > 0) {
+            intake.look_over_at = Some(now + LOOK_OVER_EVERY);
+        }
+        if intake.look_over_at.take_if(|at| now >= *at).is_some() {
+            Class::BY_SIZE.into_iter().for_each(|class| intake.sweeps[class].look_over());
+            self.pass_over_standstills(now);
+        }
+        if !self.jobs.is_empty() {
+            self.intake.look_over_at.get_or_insert(now + LOOK_OVER_EVERY);
+        }
     }
 
     fn sweep(&mut self, now: Duration, class: Class, wants: &dyn Wants) {
@@ -303,6 +363,7 @@ impl Puller {
     pub(super) fn take_on(&mut self, now: Duration, wanted: Wanted, class: Class) {
         let key = wanted.key();
         let class = self.intake.fresh.class_of(&wanted).filter(|_| class == wanted.class()).unwrap_or(class);
+        let class = if class != Class::Urgent && self.goes_first(&wanted) { Class::Used } else { class };
         if let Some(job) = self.jobs.get_mut(&key) {
             job.outdated |= !job.is_for(&wanted);
             return;
@@ -381,9 +442,12 @@ impl Puller {
     }
 
     /// Stores a blob of a file that is not being fetched just now. If that fails it is asked for again.
-    pub(super) fn keep_for_later(&mut self, file: FileTag, blob: &Blob) {
+    pub(super) fn keep_for_later(&mut self, from: SiteId, file: FileTag, blob: &Blob) {
         let _ = match self.intake.suspended.values_mut().find(|job| job.file == file) {
-            Some(job) => job.assembly.accept(blob),
+            Some(job) => {
+                self.actions.note_fetched(from, job, blob);
+                job.assembly.accept(blob)
+            }
             None => self.store.put(blob, Purpose::Incoming).map(drop),
         };
     }
@@ -405,10 +469,12 @@ impl Puller {
             self.intake.retries.handle_miss(now);
         }
         let author_lacks = self.peers.get(&wanted.author).is_some_and(|author| !author.is_silent);
-        self.intake.given_up.push((wanted, job.outdated && author_lacks));
-        if job.outdated && author_lacks {
+        let is_worth_keeping = job.begun && wanted.class() != Class::Small;
+        let moves_on = job.outdated && (author_lacks || !is_worth_keeping);
+        self.intake.given_up.push((wanted, moves_on));
+        if moves_on {
             self.actions.poll_again = true;
-        } else if job.begun && wanted.class() != Class::Small && self.intake.suspended.len() < MAX_SUSPENDED {
+        } else if is_worth_keeping && self.intake.suspended.len() < MAX_SUSPENDED {
             self.intake.suspended.insert(key, job);
         }
     }

@@ -47,7 +47,7 @@ impl Puller {
             (Some(keys), _) => keys,
             (None, Outcome::Blob(blob)) => match self.by_file.get(&file) {
                 Some(&key) => vec![key],
-                None => return self.keep_for_later(file, blob.blob()),
+                None => return self.keep_for_later(from, file, blob.blob()),
             },
             (None, _) => return,
         };
@@ -71,11 +71,17 @@ impl Puller {
                     job.route.tried.clear();
                     job.advanced_at = now;
                     job.fetched_bytes += blob.len() as u64;
+                    self.actions.note_fetched(from, job, blob);
                     if job.wanted.is_some_and(|wanted| wanted.class() == Class::Large) {
-                        self.actions.to_share.push(blob.id);
+                        self.actions.to_share.extend((blob.level() == 0).then_some(blob.id));
+                        self.actions.to_share.extend(job.assembly.take_finished_lists());
                     }
                     let file = job.file;
-                    self.pass_on(file, blob);
+                    match job.assembly.is_patched(blob.id) {
+                        // To a peer's wish, this blob would say that there are no more patches.
+                        true => self.parked.judge_again(file),
+                        false => self.pass_on(file, blob),
+                    }
                 }
                 Err(error @ Error::Invalid { .. }) => self.apply(now, from, key, &Outcome::Bad(error)),
                 Err(error) => {
@@ -189,15 +195,17 @@ impl Puller {
             if needed.is_empty() {
                 continue;
             }
+            // Taking a file on has looked for its top already.
+            let just_sought = Some(job.file).filter(|_| !job.begun && job.started_at == now);
             job.begun = true;
-            let mut result = Ok(());
+            let (mut result, mut awaited) = (Ok(()), Vec::new());
             for id in needed {
-                match job.assembly.find(id) {
+                match if just_sought == Some(id.into()) { Ok(false) } else { job.assembly.find(id) } {
                     Ok(true) => continue,
                     Ok(false) => {}
                     Err(error) => result = Err(error),
                 }
-                let (_, keys) = self.in_flight.entry(id).or_insert_with(|| {
+                let (asked, keys) = self.in_flight.entry(id).or_insert_with(|| {
                     if peer.has_been_asked(id) {
                         return (site, Vec::new());
                     }
@@ -208,7 +216,7 @@ impl Puller {
                             part_of,
                             hint: job.assembly.hint(id),
                             relayed,
-                            wish: job.wish_for(id).map(Box::new),
+                            wish: job.assembly.wish_for(id).cloned().map(Box::new),
                         },
                         job.assembly.cost_bytes(id),
                     );
@@ -217,12 +225,20 @@ impl Puller {
                     asks.push(ask);
                     (site, Vec::new())
                 });
+                // A large file's rank would stay too high long after that ask had been answered.
+                let counts = job.class != Class::Large || keys.iter().any(|other| *other != key);
+                awaited.extend(counts.then_some((*asked, id)));
                 if !keys.contains(&key) {
                     keys.push(key);
                 }
             }
             if result.is_err() {
                 job.assembly.retry();
+            }
+            let rank = awaited.iter().filter_map(|(site, id)| self.peers.get(site)?.rank_of_ask(*id)).max();
+            if let Some(rank) = rank.filter(|rank| *rank > job.route.rank.max(job.route.shared_rank)) {
+                job.route.shared_rank = rank;
+                self.parked.judge_again(job.file);
             }
             self.go_on(key);
             result?;

@@ -13,6 +13,7 @@ mod patch;
 mod recall;
 mod relay;
 mod source;
+mod terms;
 mod used;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -22,7 +23,6 @@ use hawser_content::{BlobId, Error, Pin, Store};
 use hawser_model::{ObjectId, Place, Seen, SiteId};
 use hawser_tree::Relative;
 
-pub use self::patch::Detour;
 pub use self::recall::Recalled;
 use super::class::{ByClass, Class};
 use super::job::{Job, Key, Wanted};
@@ -31,6 +31,7 @@ use super::patch::Rebuild;
 use super::peer::Peer;
 use super::queue::Pending;
 use crate::hubs::Plan;
+use crate::metered::Terms;
 
 /// How long to leave the disk alone after it has failed or filled.
 const DISK_PAUSE: Duration = Duration::from_secs(1);
@@ -40,6 +41,10 @@ pub trait Wants {
     /// Visits the wanted versions of the objects that come after `after`, in order, until told `false`.
     fn after(&self, after: Option<ObjectId>, visit: &mut dyn FnMut(Wanted) -> bool);
     fn of(&self, object: ObjectId) -> Vec<Wanted>;
+    /// [`Self::of`] each of `objects`, perhaps on several threads.
+    fn of_each(&self, objects: &[ObjectId]) -> Vec<Vec<Wanted>> {
+        objects.iter().map(|object| self.of(*object)).collect()
+    }
     /// Whether that version's entry has arrived.
     fn knows(&self, seen: Seen) -> bool;
     fn primary(&self) -> SiteId;
@@ -77,6 +82,8 @@ pub struct Actions {
     pub to_share: Vec<BlobId>,
     /// Call [`Puller::handle_rebuilt`] after each.
     pub rebuilds: Vec<(Key, Rebuild)>,
+    /// For each blob that has come: from whom, for which directory and user, and its length.
+    pub fetched: Vec<((SiteId, ObjectId, u32), u64)>,
     /// There is more to do without waiting for anything.
     pub poll_again: bool,
 }
@@ -85,8 +92,9 @@ pub struct Puller {
     store: Store,
     peers: BTreeMap<SiteId, Peer>,
     plan: Plan,
+    terms: Terms,
     once_linked: BTreeSet<SiteId>,
-    jobs: BTreeMap<Key, Job>,
+    jobs: BTreeMap<Key, Box<Job>>,
     /// One job for each content that is being fetched.
     by_file: HashMap<FileTag, Key>,
     /// The jobs that need a source chosen.
@@ -115,6 +123,7 @@ impl Puller {
             store,
             peers: BTreeMap::new(),
             plan: Plan::default(),
+            terms: Terms::default(),
             once_linked: BTreeSet::new(),
             jobs: BTreeMap::new(),
             by_file: HashMap::new(),
@@ -203,16 +212,15 @@ impl Puller {
         self.active[class] += 1;
         job.wanted.inspect(|wanted| self.intake.handle_started(class, wanted));
         self.by_file.entry(job.file).or_insert(key);
-        self.jobs.insert(key, Job { class, turn: self.turns, started_at: now, advanced_at: now, ..job });
+        self.jobs
+            .insert(key, Job { class, turn: self.turns, started_at: now, advanced_at: now, ..job }.into());
         self.sourceless.push(key);
         self.go_on(key);
     }
 
     /// Finishes the job, or puts it in line for its source.
     fn go_on(&mut self, key: Key) {
-        if self.rebuild(key) {
-            return;
-        }
+        self.apply_patches(key);
         let Some(job) = self.jobs.get(&key) else { return };
         if !job.assembly.is_complete() {
             if let Some(peer) = job.source().and_then(|source| self.peers.get_mut(&source)) {
@@ -240,7 +248,7 @@ impl Puller {
 
     fn remove(&mut self, key: Key) -> Option<Job> {
         self.leave_line(key);
-        let job = self.jobs.remove(&key)?;
+        let job = *self.jobs.remove(&key)?;
         self.seeking.forget(key);
         self.active[job.class] -= 1;
         job.wanted.inspect(|wanted| self.intake.handle_ended(job.class, wanted));

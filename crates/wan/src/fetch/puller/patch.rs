@@ -1,21 +1,17 @@
 //! A job's detour by way of a [patch](crate::fetch::patch).
 //!
-//! From an offer until the rebuild has ended, the job's assembly is the patch's. Whatever then happens, it
-//! gets one for its own content back, and that alone says whether the file is here.
+//! This chooses its base, and which offers to take. The job's [`Haul`](crate::fetch::haul::Haul) keeps track of them.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use hawser_content::{Assembly, BlobId, Pin, Purpose};
+use hawser_content::{Assembly, Purpose};
 use hawser_model::{Content, Place, SiteId};
 
 use super::{Puller, Wants};
 use crate::fetch::job::{Job, Key, Wanted};
-use crate::fetch::message::{Ask, FileTag};
-use crate::fetch::patch::{self, Offer, Rebuild, Wish};
-
-/// How many offers may come to nothing before a job does without.
-const MAX_FAILURES: u8 = 3;
+use crate::fetch::message::FileTag;
+use crate::fetch::patch::{self, Offer, Patch, Rebuild, Rebuilt, Wish};
 
 /// How many files that were lately wished for are remembered, as bases for new ones that follow.
 const MAX_RECENT: usize = 256;
@@ -29,24 +25,6 @@ const LEAST_BASE_BYTES: u64 = 4 << 10;
 /// Reading a base or seeking one takes the puller's only thread. Files that come faster need no patches.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 const LOOKS_AT_ONCE: u32 = 1024;
-
-#[derive(Default)]
-pub struct Detour {
-    is_considered: bool,
-    wish: Option<Wish>,
-    failures: u8,
-    taken: Option<Taken>,
-    /// The bases, and the parts of patches that were broken off, which may be offered again.
-    pins: Vec<Pin>,
-    broken_off: Option<Assembly>,
-}
-
-struct Taken {
-    offer: Offer,
-    from: SiteId,
-    plain: Assembly,
-    is_rebuilding: bool,
-}
 
 #[derive(Default)]
 pub(super) struct Patching {
@@ -67,49 +45,18 @@ impl Patching {
     }
 }
 
-impl Job {
-    /// What goes with the ask for this blob.
-    pub fn wish_for(&self, id: BlobId) -> Option<Wish> {
-        self.detour.wish.filter(|_| self.wanted.is_some_and(|wanted| id == wanted.content.into()))
-    }
-
-    /// The offer that it is following, if that would do for a peer too.
-    pub fn offer_for(&self, ask: &Ask) -> Option<&Offer> {
-        let (offer, wish) = (&self.detour.taken.as_ref()?.offer, ask.wish.as_ref()?);
-        (wish.version == patch::VERSION && wish.is_met_by(offer)).then_some(offer)
-    }
-
-    /// Wishes anew, for a patch that does not need `base`.
-    fn do_without(&mut self, base: Content) {
-        if let Some(wish) = &mut self.detour.wish {
-            (wish.base, wish.is_guess) = (wish.base.filter(|&own| own != base), false);
-        }
-        self.detour.failures += 1;
-        self.leave_detour();
-    }
-
-    fn leave_detour(&mut self) {
-        if let Some(taken) = self.detour.taken.take() {
-            self.detour.broken_off = Some(std::mem::replace(&mut self.assembly, taken.plain));
-        }
-        self.assembly.retry();
-        tracing::debug!(file = ?self.file, failures = self.detour.failures, "done with a patch");
-        self.detour.wish.take_if(|_| self.detour.failures >= MAX_FAILURES);
-    }
-}
-
 impl Puller {
     /// Gives new jobs their wishes.
     pub(super) fn make_wishes(&mut self, now: Duration, wants: &dyn Wants) {
         for key in self.sourceless.clone() {
             let Some(job) = self.jobs.get_mut(&key) else { continue };
-            let is_new = !std::mem::replace(&mut job.detour.is_considered, true);
+            let is_new = !std::mem::replace(&mut job.is_considered, true);
             let Some(wanted) = job.wanted.filter(|it| is_new && it.content.size >= patch::LEAST_BYTES) else {
                 continue;
             };
-            let wish = self.choose_wish(now, key, wanted, wants);
-            let pins = Vec::from_iter(wish.and_then(|wish| wish.base).map(|base| self.store.pin(base)));
-            self.jobs.entry(key).and_modify(|job| (job.detour.wish, job.detour.pins) = (wish, pins));
+            let Some(wish) = self.choose_wish(now, key, wanted, wants) else { continue };
+            let base = wish.base.map(|base| self.store.pin(base));
+            self.jobs.entry(key).and_modify(|job| job.assembly.wish(wanted.content.into(), wish, base));
         }
     }
 
@@ -121,7 +68,9 @@ impl Puller {
     fn choose_wish(&mut self, now: Duration, key: Key, wanted: Wanted, wants: &dyn Wants) -> Option<Wish> {
         let wish = |base, is_guess| Wish {
             version: patch::VERSION,
+            threads: patch::threads(),
             size: wanted.content.size,
+            range: 0..wanted.content.size,
             base,
             is_guess,
             level: None,
@@ -174,90 +123,63 @@ impl Puller {
     }
 
     pub(super) fn take_offer(&mut self, key: Key, from: SiteId, offer: &Offer) {
-        let Some(job) = self.jobs.get(&key).filter(|job| job.detour.taken.is_none()) else { return };
+        let Some(job) = self.jobs.get(&key) else { return };
         let pin = offer.base.map(|base| self.store.pin(base));
-        let has_base = offer.base.is_none_or(|base| self.comes_first(base, job) || self.holds(base));
-        let lacked = offer.samples.iter().filter(|&&id| !self.store.is_stored(id).unwrap_or(false)).count();
-        let plain_bytes =
-            offer.plain_bytes as f64 * (lacked as f64 + 0.1) / (offer.samples.len() as f64 + 0.1);
-        let pays = (offer.patch.size as f64) < plain_bytes
-            && job.detour.wish.is_some_and(|it| offer.patch.size < it.size);
-        tracing::debug!(?offer.patch, has_base, pays, lacked, "a patch is offered");
-        let assembly = Assembly::new(&self.store, offer.patch, Purpose::Incoming);
-        let Some(job) = self.jobs.get_mut(&key) else { return };
-        match assembly {
-            Ok(assembly) if has_base && pays => {
-                let plain = std::mem::replace(&mut job.assembly, assembly);
-                job.detour.taken = Some(Taken { offer: offer.clone(), from, plain, is_rebuilding: false });
-                job.detour.pins.extend(pin);
-                if let Some(wish) = &mut job.detour.wish {
-                    (wish.base, wish.level) = (offer.base, Some(offer.level));
-                }
-                let file = job.file;
-                self.parked.judge_again(file);
-            }
-            Ok(_) if pays && let Some(base) = offer.base => job.do_without(base),
-            _ => {
-                job.detour.failures = MAX_FAILURES;
-                job.leave_detour();
-            }
+        let lacked_base = offer.base.filter(|&base| !self.comes_first(base, job) && !self.holds(base));
+        let (store, Some(job)) = (&self.store, self.jobs.get_mut(&key)) else { return };
+        let take = |patch: &Patch| {
+            let lacked = patch.samples.iter().filter(|&&id| !store.is_stored(id).unwrap_or(false)).count();
+            let share = (lacked as f64 + 0.1) / (patch.samples.len() as f64 + 0.1);
+            let pays = (patch.content.size as f64) < patch.plain_bytes.min(patch.file_bytes()) as f64 * share;
+            tracing::debug!(?patch.content, ?patch.range, pays, lacked, "a patch is offered");
+            pays.then(|| Assembly::new(store, patch.content, Purpose::Incoming).ok())?
+        };
+        match lacked_base {
+            Some(base) => job.assembly.do_without(base),
+            None => job.assembly.take(offer, pin, take),
         }
+        job.route.offered_by = Some(from);
+        self.parked.judge_again(job.file);
     }
 
-    /// If the job was fetching a patch, which `from` lacks, it wishes anew, and this returns `true`.
+    /// If the job was fetching patches, which may be what `from` lacks, it wishes anew, and this returns `true`.
     pub(super) fn break_off_patch(&mut self, key: Key, from: SiteId) -> bool {
-        let Some(job) = self.jobs.get_mut(&key).filter(|job| job.source() == Some(from)) else {
+        let job = self.jobs.get_mut(&key).filter(|job| job.source() == Some(from));
+        if !job.is_some_and(|job| job.assembly.break_off(job.route.offered_by == Some(from))) {
             return false;
-        };
-        let Some(taken) = job.detour.taken.as_ref().filter(|_| !job.assembly.is_complete()) else {
-            return false;
-        };
-        job.detour.failures += u8::from(taken.from == from);
-        job.leave_detour();
-        // What is still to be said about the patch must not be taken for word of the file.
+        }
+        // What is still to be said about the patches must not be taken for word of the file.
         self.in_flight.values_mut().for_each(|(_, keys)| keys.retain(|other| *other != key));
         true
     }
 
-    /// If all of the job's patch is here, sees to the rebuild, and returns `true`.
-    pub(super) fn rebuild(&mut self, key: Key) -> bool {
-        let Some(job) = self.jobs.get(&key).filter(|job| job.assembly.is_complete()) else { return false };
-        let (Some(wanted), Some(taken)) = (job.wanted, &job.detour.taken) else { return false };
-        if taken.is_rebuilding {
-            return true;
-        }
-        if let Some(base) = taken.offer.base.filter(|&base| !self.holds(base)) {
-            if !self.comes_first(base, job) {
-                self.jobs.entry(key).and_modify(|job| job.do_without(base));
+    /// Sees to the job's patches that are all here.
+    pub(super) fn apply_patches(&mut self, key: Key) {
+        while let Some(job) = self.jobs.get(&key)
+            && let Some((Wanted { content, .. }, (patch, base))) = job.wanted.zip(job.assembly.arrived())
+        {
+            if let Some(base) = base.filter(|&base| !self.holds(base)) {
+                if !self.comes_first(base, job) {
+                    self.jobs.entry(key).and_modify(|job| job.assembly.do_without(base));
+                }
+                self.patching.to_review.insert(key);
+                return;
             }
-            self.patching.to_review.insert(key);
-            return true;
+            let is_pressing = job.class.is_pressing();
+            self.jobs.entry(key).and_modify(|job| job.assembly.handle_applying(patch.range.start));
+            self.actions.rebuilds.push((key, Rebuild { content, base, patch, is_pressing }));
         }
-        let rebuild = Rebuild {
-            content: wanted.content,
-            offer: taken.offer.clone(),
-            is_pressing: job.class.is_pressing(),
-        };
-        self.actions.rebuilds.push((key, rebuild));
-        self.jobs
-            .get_mut(&key)
-            .and_then(|job| job.detour.taken.as_mut())
-            .into_iter()
-            .for_each(|it| it.is_rebuilding = true);
-        true
     }
 
-    /// A rebuild has ended. If it went well, `content` is in the store.
-    pub fn handle_rebuilt(&mut self, key: Key, content: Content) {
+    pub fn handle_rebuilt(&mut self, key: Key, Rebuilt { content, start, made }: Rebuilt) {
         let is_for_it = |job: &&mut Job| job.wanted.is_some_and(|wanted| wanted.content == content);
-        let job = self.jobs.get_mut(&key).or(self.intake.suspended.get_mut(&key)).filter(is_for_it);
-        let Some(job) = job.filter(|job| job.detour.taken.as_ref().is_some_and(|it| it.is_rebuilding)) else {
-            return;
-        };
-        job.detour.failures = MAX_FAILURES;
-        job.leave_detour();
-        // If the store cannot tell, the blobs are asked for.
-        let _ = job.assembly.find(content.into());
-        self.go_on(key);
+        if let Some(job) =
+            self.jobs.get_mut(&key).map(Box::as_mut).or(self.intake.suspended.get_mut(&key)).filter(is_for_it)
+        {
+            job.assembly.handle_applied(start, made);
+            // Peers may be waiting for what it has made.
+            self.parked.judge_again(job.file);
+            self.go_on(key);
+        }
     }
 }

@@ -3,7 +3,7 @@
 //! An ask waits only for a job of a lower [`Rank`](crate::hubs::Rank) than its own, so waiting never goes in a circle.
 //! If this site wants the version and has not begun it, it begins at once: a vessel's hub fetches on its behalf.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use hawser_content::{Blob, BlobId};
@@ -11,14 +11,14 @@ use hawser_model::SiteId;
 
 use super::{Puller, Wants};
 use crate::fetch::class::Class;
-use crate::fetch::job::Job;
+use crate::fetch::job::{Job, Wanted};
 use crate::fetch::message::{FileTag, Request};
 use crate::fetch::queue::{Pending, Search};
 
 /// How often those who wait are told that it is worth it.
 const REASSURE_EVERY: Duration = Duration::from_secs(5);
 
-/// Nobody waits for a job that has stood still this long, while its source has sent nothing else either.
+/// Nobody waits for a job that has stood still this long, while its source has sent nothing in bulk either.
 const MAX_STANDSTILL: Duration = Duration::from_secs(60);
 
 /// How long an ask waits for an entry that reached the asker first, and how often that is looked for.
@@ -116,12 +116,18 @@ impl Puller {
         for (from, pending, _) in std::mem::take(&mut self.parked.unjudged) {
             let (file, id) = (pending.ask.file(), pending.ask.id);
             let job = self.by_file.get(&file).and_then(|key| self.jobs.get(key));
-            let is_ahead =
-                |job: &Job| pending.ask.relayed.is_some_and(|relayed| job.route.rank < relayed.rank);
-            if let Some(list) = job.and_then(|job| job.assembly.waiting(id)) {
+            let is_ahead = |job: &Job| {
+                pending
+                    .ask
+                    .relayed
+                    .is_some_and(|relayed| job.route.rank.max(job.route.shared_rank) < relayed.rank)
+            };
+            let wish =
+                pending.ask.wish.as_deref().filter(|_| job.is_some_and(|it| it.assembly.is_patched(id)));
+            if let Some(list) = job.and_then(|job| job.assembly.waiting(id)).filter(|_| wish.is_none()) {
                 self.hand_back(from, pending, Search::Found(list.clone()));
-            } else if let Some(offer) = job.and_then(|job| job.offer_for(&pending.ask)) {
-                self.hand_back(from, pending, Search::Offered(offer.clone().into()));
+            } else if let Some(offer) = job.and_then(|job| job.assembly.offer_for(wish?)) {
+                self.hand_back(from, pending, Search::Offered(offer.into()));
             } else if job.is_some_and(|job| is_ahead(job) && self.advances(now, job))
                 && self.store.get(id).is_err()
             {
@@ -133,10 +139,38 @@ impl Puller {
     }
 
     fn advances(&self, now: Duration, job: &Job) -> bool {
+        now >= self.paused_until && !self.cramp.is_stopped() && self.is_supplied(now, job)
+    }
+
+    fn is_supplied(&self, now: Duration, job: &Job) -> bool {
         let source = job.route.source.and_then(|source| self.peers.get(&source));
-        let has_disk = now >= self.paused_until && !self.cramp.is_stopped();
-        has_disk
-            && source.is_some_and(|source| now < job.advanced_at.max(source.answered_at) + MAX_STANDSTILL)
+        source.is_some_and(|source| now < job.advanced_at.max(source.answered_at) + MAX_STANDSTILL)
+    }
+
+    /// Seeks a small file elsewhere if its source only answers other asks. A backlog stays with its hub or author.
+    pub(super) fn pass_over_standstills(&mut self, now: Duration) {
+        let stands = |job: &Job| {
+            let has_choice = |it: Wanted| !self.plan.own.is_slow && job.source() != Some(it.author);
+            let is_unheard = job.source().and_then(|it| self.peers.get(&it)).is_some_and(|it| it.is_silent);
+            let may_move = |it: Wanted| {
+                it.class() == Class::Small && (job.class.is_fresh() || is_unheard || has_choice(it))
+            };
+            let is_other = |site: &SiteId| job.source() != Some(*site) && self.may_ask(job, *site);
+            job.wanted.is_some_and(may_move)
+                && job.begun
+                && !self.is_supplied(now, job)
+                && self.peers.keys().any(is_other)
+        };
+        let standing = self.jobs.iter().filter(|(_, job)| stands(job));
+        let moves =
+            BTreeMap::from_iter(standing.filter_map(|(key, job)| Some((*key, (job.file, job.source()?)))));
+        for (key, (_, source)) in &moves {
+            let job = self.jobs.get_mut(key).expect("it was just found");
+            tracing::debug!(%source, class = ?job.class, fetched_bytes = job.fetched_bytes, "a file has stood still");
+            job.route.tried.push(*source);
+            job.advanced_at = now;
+        }
+        self.leave_sources(moves);
     }
 
     pub(super) fn pass_on(&mut self, file: FileTag, blob: &Blob) {

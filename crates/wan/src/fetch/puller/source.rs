@@ -1,6 +1,7 @@
 //! Whom each job asks: the site that the [`Plan`] names, and when that fails it, every other in turn.
 //!
 //! So a wrong plan costs only time. If a vessel's hub lacks a file, the vessel asks its standby.
+//! A long search keeps returning to the first source, which may only have heard of the file late.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,11 +11,16 @@ use hawser_model::SiteId;
 use super::{Puller, Wants};
 use crate::fetch::class::{Class, Way};
 use crate::fetch::job::{Job, Key};
-use crate::fetch::message::Request;
+use crate::fetch::message::{FileTag, Request};
 use crate::hubs::{Plan, Rank, Spread};
 
 /// A chain of a dozen offices adds a second or two, which a smaller file would not make up.
 const CHAIN_FROM_BYTES: u64 = 4 << 20;
+
+/// By then those that are likely to have it have been asked. The rest of a large fleet would take a round trip each.
+const LIKELY_SOURCES: usize = 6;
+/// While any of the rest is left, one ask in so many goes to the first source again.
+const RETURN_EVERY: usize = 4;
 
 /// How long the links that a site does without are given to open, when it has asked all others in vain.
 const SEEK_FOR: Duration = Duration::from_secs(10);
@@ -74,7 +80,11 @@ impl Puller {
         let moves = self.jobs.iter().filter_map(|(key, job)| {
             Some((*key, (job.file, self.misplaced(job).filter(|source| is_worth_it(job, source))?)))
         });
-        let moves = BTreeMap::from_iter(moves);
+        self.leave_sources(moves.collect());
+    }
+
+    /// Has each of these jobs cancel its file at its source, and choose again.
+    pub(super) fn leave_sources(&mut self, moves: BTreeMap<Key, (FileTag, SiteId)>) {
         for (&key, &(file, source)) in &moves {
             self.actions.requests.push((source, Request::Cancel(file)));
             self.peers.entry(source).and_modify(|peer| peer.withdraw(file));
@@ -93,18 +103,20 @@ impl Puller {
         let Some(job) = self.jobs.get(&key).filter(|job| job.route.source.is_none()) else { return };
         // A hub never fetches what has been superseded, and nobody else should draw that from a slow link.
         if let Some(wanted) = job.wanted
-            && (!job.route.tried.is_empty() && job.fetched_bytes == 0)
-            && self.plan.is_slow(wanted.author)
+            && job.fetched_bytes == 0
+            && job.route.tried.len() >= if self.plan.is_slow(wanted.author) { 1 } else { LIKELY_SOURCES }
             && wants.still(wanted.seen).is_none()
         {
             return self.move_on(now, key, wants);
         }
-        let Some(source) = self.planned(job).or_else(|| self.stand_in(job, wants.primary())) else {
+        let answering = self.planned(job).or_else(|| self.stand_in(job, wants.primary()));
+        let Some(source) = answering.or_else(|| self.last_resort(job)) else {
             if !(self.plan.spares_links && self.seeking.waits(now, key, job)) {
                 self.give_up(now, key);
             }
             return;
         };
+        let source = self.first_source_again(job).unwrap_or(source);
         let rank = job.wanted.map_or(Rank::FIRST, |wanted| self.plan.rank(wanted.author, source));
         self.jobs.entry(key).and_modify(|job| (job.route.source, job.route.rank) = (Some(source), rank));
         self.go_on(key);
@@ -113,6 +125,8 @@ impl Puller {
     /// Drops the job, for its version's successor if that has been waiting for it.
     fn move_on(&mut self, now: Duration, key: Key, wants: &dyn Wants) {
         let (Some(job), Key::File(object, _)) = (self.remove(key), key) else { return };
+        // A successor that had come as a preview has another key by now.
+        self.handle_changed(object);
         for wanted in wants.of(object).into_iter().filter(|wanted| job.outdated && wanted.key() == key) {
             let class = if job.wanted.is_some_and(|old| old.class() == wanted.class()) {
                 job.class
@@ -131,6 +145,15 @@ impl Puller {
     }
 
     fn planned(&self, job: &Job) -> Option<SiteId> {
+        self.planned_after(job.route.tried.len(), job).filter(|site| self.may_ask(job, *site))
+    }
+
+    fn first_source_again(&self, job: &Job) -> Option<SiteId> {
+        let is_due = job.route.tried.len().checked_sub(LIKELY_SOURCES)? % RETURN_EVERY == 0;
+        self.planned_after(0, job).filter(|site| is_due && self.is_open(job, *site))
+    }
+
+    fn planned_after(&self, failures: usize, job: &Job) -> Option<SiteId> {
         let wanted = job.wanted?;
         let spread = match job.class {
             class if class.way() == Way::Express => Spread::Star,
@@ -138,7 +161,7 @@ impl Puller {
             _ if wanted.content.size < CHAIN_FROM_BYTES => Spread::Tree,
             _ => Spread::Chain,
         };
-        self.plan.source(wanted.author, spread).filter(|site| self.may_ask(job, *site))
+        self.plan.source_after(failures, wanted.author, spread)
     }
 
     /// Those that are sure to have it, or to be fetching it, come first. Slow sites come last.
@@ -155,7 +178,17 @@ impl Puller {
         self.peers.keys().copied().filter(|site| self.may_ask(job, *site)).min_by_key(order)
     }
 
-    fn may_ask(&self, job: &Job, site: SiteId) -> bool {
-        !job.route.tried.contains(&site) && self.peers.get(&site).is_some_and(|peer| !peer.is_silent)
+    /// A peer is silent until it answers, so one that has overlooked an ask must be given another.
+    fn last_resort(&self, job: &Job) -> Option<SiteId> {
+        job.wanted.filter(|wanted| wanted.class() == Class::Small)?;
+        self.peers.keys().copied().find(|site| !job.route.tried.contains(site) && !self.is_barred(job, *site))
+    }
+
+    pub(super) fn may_ask(&self, job: &Job, site: SiteId) -> bool {
+        !job.route.tried.contains(&site) && self.is_open(job, site)
+    }
+
+    fn is_open(&self, job: &Job, site: SiteId) -> bool {
+        self.peers.get(&site).is_some_and(|peer| !peer.is_silent) && !self.is_barred(job, site)
     }
 }

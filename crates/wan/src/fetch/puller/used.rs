@@ -29,7 +29,7 @@ pub(super) struct Used {
     new_files: Vec<ObjectId>,
     /// While walking: the last object that has been looked at.
     cursor: Option<Option<ObjectId>>,
-    has_new_folders: bool,
+    pub has_new_folders: bool,
     stepped_at: Duration,
 }
 
@@ -47,6 +47,7 @@ impl Puller {
     pub(super) fn is_used(&self, wanted: &Wanted) -> bool {
         [wanted.seen.object, wanted.folder].iter().any(|object| self.used.told_at.contains_key(object))
             && self.intake.fresh.is_backlog(wanted)
+            || self.goes_first(wanted)
     }
 
     pub(super) fn admit_used(&mut self, now: Duration, wants: &dyn Wants) {

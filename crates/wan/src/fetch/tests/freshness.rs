@@ -38,6 +38,50 @@ fn a_save_that_arrives_with_the_end_of_the_backlog_passes_it() {
 }
 
 #[test]
+fn a_burst_of_saves_passes_a_backlog_that_has_not_begun() {
+    for is_found_by_a_walk in [false, true] {
+        let mut world = World::new();
+        world.run(2);
+        let old = Vec::from_iter((1..1500).map(|file| world.save(file, &noise(file, 20_000))));
+        world.draw_horizon();
+        if is_found_by_a_walk {
+            world.sites[HERE].tree.0.clear();
+            world.run(1);
+            world.sites[HERE].tree.0.extend(old.iter().map(|it| (it.seen.object, *it)));
+            world.sites[HERE].puller.handle_unknown_changes();
+        }
+        let saves = Vec::from_iter((2000..2150).map(|file| world.save(file, &noise(file, 1000))));
+        world.run(6);
+        assert!(has_landed(&world, &saves));
+    }
+}
+
+#[test]
+fn a_burst_of_previews_does_not_wait_for_the_log() {
+    let mut world = World::new();
+    world.run(2);
+    world.sites[HERE].puller.handle_entries_coming([id(AUTHOR)].into());
+    (0..300).for_each(|file| _ = world.save(file, &noise(file, 1000)));
+    world.finish_within(8);
+    assert_eq!(world.sites[HERE].classes, [Class::FreshSmall; 300]);
+}
+
+#[test]
+fn previews_keep_their_window_when_their_entries_name_another_author() {
+    let mut world = behind_a_backlog();
+    let name_author = |world: &mut World, site| {
+        world.sites[HERE].tree.0.range_mut(object(2000)..).for_each(|(_, it)| it.author = id(site));
+        world.run(1);
+    };
+    (2000..2100).for_each(|file| _ = world.save(file, &noise(file, 20_000)));
+    name_author(&mut world, PRIMARY);
+    name_author(&mut world, AUTHOR);
+    let save = world.save(3000, &noise(3000, 20_000));
+    world.run(3);
+    assert!(has_landed(&world, &[save]));
+}
+
+#[test]
 fn saves_that_must_wait_for_each_other_do_not_join_the_backlog() {
     let mut world = behind_a_backlog();
     world.run(3);
@@ -70,6 +114,16 @@ fn a_save_passes_the_end_of_its_own_authors_flood() {
     world.run(2);
     let save = world.save(3000, &noise(3000, 20_000));
     world.run(3);
+    assert!(has_landed(&world, &[save]));
+}
+
+#[test]
+fn so_does_one_whose_entry_was_made_before_the_floods() {
+    let mut world = behind_a_backlog();
+    let flood = Vec::from_iter((2000..2300).map(|file| world.save(file, &noise(file, 20_000))));
+    let save = Wanted { lamport: flood[0].lamport, ..world.save(3000, &noise(3000, 20_000)) };
+    world.sites[HERE].tree.0.insert(save.seen.object, save);
+    world.run(4);
     assert!(has_landed(&world, &[save]));
 }
 

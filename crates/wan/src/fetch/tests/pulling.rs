@@ -103,6 +103,32 @@ fn a_version_superseded_or_deleted_before_it_is_sent_is_not_sent() {
 }
 
 #[test]
+fn a_version_that_nobody_has_gives_way_at_once_however_long_another_has_been_sought() {
+    let mut world = World::unlinked(3, None);
+    world.connect(HERE, PRIMARY);
+    world.save(1, b"at sea for good");
+    world.run(140);
+    world.save(2, b"superseded");
+    world.draw_horizon();
+    world.step();
+    let newer = world.announce(HERE, 2, world.store(PRIMARY, b"passed on"));
+    world.draw_horizon();
+    world.run(10);
+    assert_eq!(world.sites[HERE].landed, [newer]);
+}
+
+#[test]
+fn a_want_that_was_dropped_during_other_work_is_found_again() {
+    let mut world = World::new();
+    world.save(1, &noise(1, 3 * MIB));
+    world.run(2);
+    let dropped = world.announce(PRIMARY, 2, world.store(AUTHOR, b"hull"));
+    world.sites[HERE].tree.0.insert(object(2), dropped);
+    world.run(20);
+    assert!(world.sites[HERE].landed.contains(&dropped));
+}
+
+#[test]
 fn another_peer_stands_in_for_an_author_that_is_gone_silent_or_empty() {
     for fault in ["gone", "silent", "empty"] {
         let mut world = World::new();
@@ -121,6 +147,18 @@ fn another_peer_stands_in_for_an_author_that_is_gone_silent_or_empty() {
         }
         world.finish_within(40);
     }
+}
+
+#[test]
+fn a_peer_that_has_left_an_ask_unanswered_is_still_asked_for_what_nobody_else_has() {
+    let mut world = World::new();
+    world.sites[AUTHOR].rate_bytes = 0;
+    world.save(1, &noise(1, 40_000));
+    world.run(60);
+    let asks = world.sites[AUTHOR].asks_received;
+    world.save(2, &noise(2, 40_000));
+    world.run(10);
+    assert!(world.sites[HERE].landed.is_empty() && world.sites[AUTHOR].asks_received > asks);
 }
 
 #[test]

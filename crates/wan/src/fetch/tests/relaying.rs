@@ -1,7 +1,12 @@
 //! Many sites wanting the same bytes.
 
+use std::time::Duration;
+
 use super::world::*;
 use crate::fetch::Recalled;
+use crate::fetch::message::{Answer, Request, Ticket};
+use crate::fetch::queue::{Pending, Search};
+use crate::hubs::{Plan, Standing};
 
 const SIZE: usize = 20 * MIB;
 
@@ -118,6 +123,47 @@ fn a_hub_fetches_for_a_site_that_heard_of_the_file_before_it() {
 }
 
 #[test]
+fn a_hub_that_hears_late_is_asked_again_before_all_other_offices_have_been() {
+    const SITES: usize = 30;
+    for is_backlog in [false, true] {
+        let mut world = World::unlinked(SITES, None);
+        world.sites[AUTHOR].round_trip_ms = 600;
+        world.connect_all();
+        world.run(2);
+        let hub = world.hub_of(AUTHOR).unwrap();
+        (0..SITES).filter(|&site| site != hub).for_each(|site| world.cut(AUTHOR, site));
+        world.run(2);
+        world.save_for_all(1, b"note");
+        if is_backlog {
+            world.draw_horizon();
+        }
+        let late = std::mem::take(&mut world.sites[hub].tree);
+        world.run(6);
+        world.sites[hub].tree = late;
+        world.sites[hub].puller.handle_changed(object(1));
+        world.finish_within(20);
+    }
+}
+
+#[test]
+fn a_search_for_what_nobody_has_asks_everybody_and_ends() {
+    let mut world = World::unlinked(16, None);
+    let peers = || (0..16).filter(|site| ![HERE, AUTHOR].contains(site));
+    peers().for_each(|peer| world.connect(HERE, peer));
+    world.run(1);
+    world.save(1, b"at sea for good");
+    let (now, Site { puller, tree, .. }) = (world.now, &mut world.sites[HERE]);
+    let mut tickets = [Ticket(0); 16];
+    for _ in 0..20 {
+        for (peer, _) in puller.poll(now, tree).requests {
+            puller.handle_answer(now, peer, tickets[peer.0 as usize].take(), Answer::Lack);
+        }
+    }
+    assert!(puller.poll(now, tree).requests.is_empty());
+    assert!(peers().all(|peer| tickets[peer] != Ticket(0)));
+}
+
+#[test]
 fn a_version_that_the_hub_has_passed_over_is_not_drawn_from_the_vessel() {
     let mut world = fleet_with_a_vessel(AUTHOR);
     world.announce(HERE, 1, world.store(AUTHOR, &noise(1, 100_000)));
@@ -144,4 +190,76 @@ fn an_old_version_is_sought_over_links_that_the_vessel_has_done_without() {
         }
         world.step();
     }
+}
+
+#[test]
+fn the_same_bytes_from_two_authors_keep_nobody_waiting_who_could_be_waited_for() {
+    let mut world = fleet();
+    world.run(1);
+    for at in 1..8 {
+        let authors = || (0..8).filter(move |author| *author != at);
+        for (file, author) in (2..).zip(authors().flat_map(|a| authors().flat_map(move |b| [a, b]))) {
+            world.announce(at, file, world.store(PRIMARY, &noise(file / 2, 33_000)));
+            world.sites[at].tree.0.entry(object(file)).and_modify(|it| it.author = id(author));
+        }
+        // A peer that asks with the very rank of this site's own ask may be the one that it is waiting for.
+        let (site, mut count) = (&mut world.sites[at], 0);
+        for (peer, request) in site.puller.poll(world.now, &site.tree).requests {
+            let Request::Blobs(class, asks) = request else { continue };
+            for ask in asks.into_iter().filter(|ask| ask.relayed.is_some()) {
+                let pending = Pending { ticket: Ticket(0), class, ask, search: Search::NotBegun };
+                site.puller.handle_unmet(world.now, peer, pending);
+                count += 1;
+            }
+        }
+        assert!(count > 0);
+        assert_eq!(site.puller.poll(world.now, &site.tree).returned.len(), count);
+    }
+}
+
+#[test]
+fn an_ask_that_is_left_from_an_earlier_plan_keeps_nobody_waiting_who_could_be_waited_for() {
+    let mut world = World::unlinked(3, None);
+    world.connect(HERE, PRIMARY);
+    (1..3).for_each(|file| _ = world.save(file, &noise(file, 1000)));
+    world.draw_horizon();
+    let plan = |is_slow: bool| Plan {
+        me: id(HERE),
+        primary: id(PRIMARY),
+        own: Standing { is_slow, hub: is_slow.then_some(id(PRIMARY)), ..Standing::default() }.into(),
+        peers: [(id(PRIMARY), Standing { wards: [id(AUTHOR)].into(), ..Standing::default() }.into())].into(),
+        spares_links: false,
+    };
+    let (Site { puller, tree, .. }, later) = (&mut world.sites[HERE], Duration::from_secs(40));
+    puller.handle_plan(plan(true));
+    let Some((_, Request::Blobs(class, mut asks))) = puller.poll(Duration::ZERO, tree).requests.pop() else {
+        panic!()
+    };
+    // Its hub is silent for so long that it gives up, and begins again as an office.
+    puller.poll(later, tree);
+    puller.handle_plan(plan(false));
+    puller.handle_answer(later, id(PRIMARY), Ticket(0), Answer::Lack);
+    assert!(!puller.poll(later, tree).requests.is_empty());
+    let ask = asks.remove(1);
+    puller.handle_unmet(
+        later,
+        id(PRIMARY),
+        Pending { ticket: Ticket(0), class, ask, search: Search::NotBegun },
+    );
+    assert_eq!(puller.poll(later, tree).returned.len(), 1);
+}
+
+#[test]
+fn a_source_that_only_ever_promises_a_small_file_is_passed_over() {
+    let mut world = World::unlinked(4, None);
+    [PRIMARY, 3].into_iter().for_each(|site| world.connect(HERE, site));
+    world.save(1, b"hull");
+    let Site { puller, tree, .. } = &mut world.sites[HERE];
+    let mut asked = Vec::new();
+    for now in (0..90).map(Duration::from_secs) {
+        puller.handle_coming(now, id(PRIMARY));
+        let requests = puller.poll(now, tree).requests.into_iter();
+        asked.extend(requests.filter(|(_, it)| matches!(it, Request::Blobs(..))).map(|(site, _)| site));
+    }
+    assert_eq!(asked, [id(PRIMARY), id(3)]);
 }

@@ -155,6 +155,10 @@ impl World {
         self.links.contains_key(&(a, b))
     }
 
+    pub fn hub_of(&self, site: usize) -> Option<usize> {
+        self.sites[site].hubs.plan().own.hub.map(|hub| hub.0 as usize)
+    }
+
     pub fn connect_all(&mut self) {
         (0..self.sites.len()).for_each(|a| (0..a).for_each(|b| self.connect(a, b)));
     }

@@ -22,6 +22,11 @@ impl Strength {
         Self { level, window_log, table_log, seeks_long_repeats: false }
     }
 
+    /// The same effort in under a megabyte at each end.
+    pub(crate) fn modest(self) -> Self {
+        Self::new(self.level, self.window_log.min(17), self.table_log.min(14))
+    }
+
     /// For content, when [`STRONG`] is too slow. From level 12 down to 2 it is 8 to 80 times as fast, for
     /// a tenth to a third more bytes.
     pub(crate) const fn quick(level: i32) -> Self {
@@ -41,7 +46,7 @@ impl Strength {
 pub(super) const MESSAGES: Strength = Strength::new(12, 20, 18);
 
 /// For the same messages when they come singly, in a tenth of the memory.
-pub(super) const TRICKLE: Strength = Strength::new(12, 15, 13);
+pub(super) const TRICKLE: Strength = Strength::new(12, 14, 11);
 
 /// For what is said about content: small numbers, which repeat only by chance.
 pub(crate) const LIGHT: Strength = Strength::new(6, 16, 14);
@@ -54,6 +59,9 @@ pub(crate) const STRONG_START: Strength = Strength::new(17, 17, 15);
 
 /// For fresh saves, which are few and must not wait.
 pub(crate) const EXPRESS: Strength = Strength::new(9, 21, 17);
+
+/// The same in a tenth of the memory.
+pub(crate) const LEAN: Strength = Strength::new(6, 14, 11);
 
 /// For content that does not compress, but may repeat another file's. It costs next to no time.
 pub(crate) const REPEATS: Strength = Strength { seeks_long_repeats: true, ..Strength::new(1, 22, 14) };

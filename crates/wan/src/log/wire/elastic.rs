@@ -7,6 +7,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::compress::{MESSAGES, Packer, TRICKLE};
 
@@ -16,11 +17,14 @@ const LONG_BYTES: usize = 4 << 10;
 /// How long a stream stays large after its last long message.
 pub(crate) const STAYS_LARGE: Duration = Duration::from_secs(15);
 
+/// How many streams of the whole node may be large. One burst of saves gives the primary a long message for every site.
+static LARGE_STREAMS: Semaphore = Semaphore::const_new(16);
+
 #[derive(Default)]
 pub(crate) struct Elastic {
     packer: Option<Packer>,
     /// While it is large.
-    last_long: Option<Instant>,
+    last_long: Option<(Instant, SemaphorePermit<'static>)>,
     /// The end of the last frame, which goes with the next message.
     unsent: Vec<u8>,
 }
@@ -28,11 +32,20 @@ pub(crate) struct Elastic {
 impl Elastic {
     /// As [`Packer::pack`].
     pub(crate) fn pack(&mut self, now: Instant, parts: &[Vec<u8>]) -> io::Result<Bytes> {
-        if parts.iter().map(Vec::len).sum::<usize>() < LONG_BYTES {
-            self.shrink_if_calm(now)?;
-        } else if self.last_long.replace(now).is_none() {
-            self.end_frame()?;
+        if parts.iter().map(Vec::len).sum::<usize>() >= LONG_BYTES {
+            if let Some((at, _)) = &mut self.last_long {
+                *at = now;
+            } else if let Ok(permit) = LARGE_STREAMS.try_acquire() {
+                self.last_long = Some((now, permit));
+                self.end_frame()?;
+            }
         }
+        self.pack_without_growing(now, parts)
+    }
+
+    /// For a message that would gain nothing from a large stream, however long it is.
+    pub(crate) fn pack_without_growing(&mut self, now: Instant, parts: &[Vec<u8>]) -> io::Result<Bytes> {
+        self.shrink_if_calm(now)?;
         let packer = match &mut self.packer {
             Some(packer) => packer,
             none => none.insert(Packer::with(if self.last_long.is_some() { &MESSAGES } else { &TRICKLE })?),
@@ -44,7 +57,7 @@ impl Elastic {
 
     /// Lets go of the large tables, if no long message has come for a while.
     pub(crate) fn shrink_if_calm(&mut self, now: Instant) -> io::Result<()> {
-        match self.last_long.take_if(|at| now >= *at + STAYS_LARGE) {
+        match self.last_long.take_if(|(at, _)| now >= *at + STAYS_LARGE) {
             Some(_) => self.end_frame(),
             None => Ok(()),
         }

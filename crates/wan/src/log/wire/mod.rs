@@ -18,7 +18,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use hawser_model::codec::{self, DecodeError};
-use hawser_replica::{MAX_MESSAGE_BYTES, Message};
+use hawser_replica::{Batch, MAX_MESSAGE_BYTES, Message};
 
 use compress::Unpacker;
 use elastic::Elastic;
@@ -29,6 +29,10 @@ const COLUMNS: u8 = 0x80 | codec::LABEL;
 
 /// Comes before a message, if the sender has forgotten which versions the link has carried.
 const FORGET: u8 = 0;
+
+/// In the byte that says what follows the signature of a run.
+const SALVAGED: u8 = 1;
+const ENDORSED: u8 = 2;
 
 /// The sending end of one link's log lane.
 pub struct Encoder {
@@ -55,7 +59,7 @@ impl Encoder {
         self.shrink_if_calm()?;
         let mut parts = match message {
             // Columns have no place for added fields. One that most batches set needs a column of its own.
-            Message::Batch(batch) if !codec::has_added_fields(batch) => {
+            Message::Batch(batch) if fits_columns(batch) => {
                 write::batch(batch, &mut self.recent).into_parts(COLUMNS)
             }
             other => vec![codec::encode(other)],
@@ -105,6 +109,11 @@ impl Decoder {
             _ => codec::decode(bytes),
         }
     }
+}
+
+fn fits_columns(batch: &Batch) -> bool {
+    let runs = Vec::from_iter(batch.tentative.iter().map(|run| (&run.entries, &run.salvage)));
+    !codec::has_added_fields(&(&batch.commits, runs))
 }
 
 fn malformed(reason: impl ToString) -> DecodeError {

@@ -9,8 +9,8 @@ use hawser_replica::{Batch, CommitRun, Commits, Run};
 
 use super::columns::Column::{Ids, Names, Numbers, Random, Rest, Shape};
 use super::columns::Reader;
-use super::malformed;
 use super::recent::{Naming, Recent, Verb};
+use super::{ENDORSED, SALVAGED, malformed};
 
 /// An operation can take three bytes here and hundreds in memory, so the message's length is not bound enough.
 const MAX_MEMORY_BYTES: usize = 128 << 20;
@@ -33,8 +33,13 @@ pub(super) fn batch(bytes: &[u8], recent: &mut Recent) -> Result<Batch> {
     let commits = commits.transpose()?;
     let runs = coder.input.take(Shape)?;
     let tentative = coder.list(runs, |coder| {
-        let (signature, salvage) = (coder.input.take(Random)?, coder.input.take(Shape)?);
-        Ok(Run { signature, salvage, entries: coder.entries(None)? })
+        let (signature, extras): (_, u8) = (coder.input.take(Random)?, coder.input.take(Shape)?);
+        if extras > SALVAGED | ENDORSED {
+            return Err(malformed("a run has something unknown after its signature"));
+        }
+        let salvage = (extras & SALVAGED != 0).then(|| coder.input.take(Shape)).transpose()?;
+        let endorsement = (extras & ENDORSED != 0).then(|| coder.input.take(Random)).transpose()?;
+        Ok(Run { signature, salvage, endorsement, entries: coder.entries(None)? })
     })?;
     coder.input.finish()?;
     Ok(Batch { commits, tentative })

@@ -82,6 +82,7 @@ impl Maker {
         let runs = vec![CommitRun { first, held: self.0.random_range(0..2), entries: self.entries(first) }];
         let term = hawser_replica::Term { number: self.0.random_range(0..2), ..Default::default() };
         let salvage = self.0.random_bool(0.1).then(Default::default);
+        let endorsement = self.0.random_bool(0.2).then(|| Signature(self.0.random()));
         let commits = Some(Commits {
             first: Csn(self.number()),
             runs,
@@ -90,7 +91,10 @@ impl Maker {
             term,
         })
         .filter(|_| self.0.random());
-        Batch { commits, tentative: vec![Run { entries: self.entries(first), signature, salvage }] }
+        Batch {
+            commits,
+            tentative: vec![Run { entries: self.entries(first), signature, salvage, endorsement }],
+        }
     }
 }
 

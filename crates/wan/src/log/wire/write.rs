@@ -6,6 +6,7 @@ use hawser_replica::Batch;
 use super::columns::Column::{Ids, Names, Numbers, Random, Rest, Shape};
 use super::columns::Writer;
 use super::recent::{Naming, Recent, Verb};
+use super::{ENDORSED, SALVAGED};
 
 pub(super) fn batch(batch: &Batch, recent: &mut Recent) -> Writer {
     let mut coder = Coder { out: Writer::default(), recent };
@@ -28,7 +29,10 @@ pub(super) fn batch(batch: &Batch, recent: &mut Recent) -> Writer {
     coder.out.put(Shape, &batch.tentative.len());
     for run in &batch.tentative {
         coder.out.put(Random, &run.signature);
-        coder.out.put(Shape, &run.salvage);
+        let extras = run.salvage.as_ref().map_or(0, |_| SALVAGED) | run.endorsement.map_or(0, |_| ENDORSED);
+        coder.out.put(Shape, &extras);
+        run.salvage.iter().for_each(|salvage| coder.out.put(Shape, salvage));
+        run.endorsement.iter().for_each(|endorsement| coder.out.put(Random, endorsement));
         coder.entries(&run.entries, None);
     }
     coder.out

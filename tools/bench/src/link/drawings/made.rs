@@ -9,6 +9,7 @@ use rand::Rng;
 use super::{ByFormat, Save};
 use crate::files::{Files, KB, MB};
 use crate::link::edits::{change_three_lines, zip};
+use crate::measure::each_at_once;
 use crate::workload::Writer;
 
 const MEMBERS: usize = 3;
@@ -36,6 +37,16 @@ pub fn saves(most_bytes: usize, rng: &mut impl Rng) -> Result<ByFormat> {
         }
     }
     Ok(formats)
+}
+
+/// One stream of so much text, with an edit in each megabyte.
+pub fn archive(bytes: usize, rng: &mut impl Rng) -> Result<Save> {
+    let writer = Writer::new(rng.random());
+    let part = |n| (format!("{n:09}").into(), writer.content(rng.random(), MB, true));
+    let old: Files = (0..bytes / MB).map(part).collect();
+    let new = old.iter().map(|(name, text)| (name.clone(), change_three_lines(text, rng))).collect();
+    let mut packed = each_at_once([&new, &old], gzip)?;
+    Ok(Save { path: "survey.gz".into(), old: packed.pop(), new: packed.remove(0) })
 }
 
 fn gzip(members: &Files) -> Result<Vec<u8>> {

@@ -1,10 +1,10 @@
 //! A backlog of files that are compressed inside, four in five of them edits, against its floor.
 
-mod made;
-mod repository;
+pub mod made;
+pub mod repository;
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -24,14 +24,20 @@ use crate::workload::Program;
 /// Names all formats in one backlog.
 const TOGETHER: &str = "together";
 
+/// Names one large made-up file.
+const ARCHIVE: &str = "archive";
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Git repositories whose histories have such files. Without any, archives are made with `zip` and `gzip`.
     repositories: Vec<PathBuf>,
+    /// Sends only these, as new files: soundings or photographs, say.
+    #[arg(long, num_args = 1.., conflicts_with_all = ["repositories", "only"])]
+    new: Vec<PathBuf>,
     /// The most of each format.
     #[arg(long, default_value_t = 12)]
     megabytes: usize,
-    /// Which backlogs to send: formats by name, or `together`. By default each format, and then all together.
+    /// Which backlogs to send: formats by name, `together`, or one large `archive`. By default each format, and then all together.
     #[arg(long, value_delimiter = ',')]
     only: Vec<String>,
     /// The vessel's link.
@@ -54,10 +60,30 @@ pub struct Arguments {
 
 /// One file's part in a backlog.
 #[derive(Clone)]
-struct Save {
-    path: PathBuf,
-    old: Option<Vec<u8>>,
-    new: Vec<u8>,
+pub struct Save {
+    pub path: PathBuf,
+    pub old: Option<Vec<u8>>,
+    pub new: Vec<u8>,
+}
+
+impl Save {
+    /// Makes it under `root`. Saves take three programs in turn, by their `number`.
+    pub fn make(&self, root: &Path, number: usize) -> Result<()> {
+        let (path, programs) = (root.join(&self.path), [Program::Word, Program::Atomic, Program::Script]);
+        let program = if self.old.is_some() { programs[number % programs.len()] } else { Program::Script };
+        fs::create_dir_all(path.parent().expect("it is under the root"))?;
+        Ok(program.save(&path, &self.new, 0..self.new.len())?)
+    }
+}
+
+/// The files as they are before `saves`.
+pub fn before(saves: &[Save]) -> Files {
+    saves.iter().filter_map(|it| Some((it.path.clone(), it.old.clone()?))).collect()
+}
+
+/// The files as they are afterwards.
+pub fn after(saves: &[Save]) -> Files {
+    saves.iter().map(|it| (it.path.clone(), it.new.clone())).collect()
 }
 
 type ByFormat = BTreeMap<&'static str, Vec<Save>>;
@@ -65,17 +91,33 @@ type ByFormat = BTreeMap<&'static str, Vec<Save>>;
 pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
     let (rng, most_bytes) = (&mut ChaCha8Rng::seed_from_u64(run.seed), arguments.megabytes * MB);
     let formats = match arguments.repositories.as_slice() {
+        _ if arguments.only == [ARCHIVE] => [(ARCHIVE, vec![made::archive(most_bytes, rng)?])].into(),
+        [] if !arguments.new.is_empty() => {
+            let read = |path: &PathBuf| {
+                Ok(Save {
+                    path: path.file_name().unwrap_or_default().into(),
+                    old: None,
+                    new: fs::read(path)?,
+                })
+            };
+            [("new", arguments.new.iter().map(read).collect::<Result<_>>()?)].into()
+        }
         [] => made::saves(most_bytes, rng)?,
         repositories => repository::saves(repositories, most_bytes, rng)?,
     };
     let together = (TOGETHER, formats.values().flatten().cloned().collect::<Vec<_>>());
     let is_chosen = |name: &str| arguments.only.is_empty() || arguments.only.iter().any(|it| it == name);
-    let mut backlogs = Vec::from_iter(formats.into_iter().chain([together]));
+    let mut backlogs =
+        Vec::from_iter(formats.into_iter().chain(arguments.new.is_empty().then_some(together)));
     backlogs.retain(|(name, saves)| is_chosen(name) && !saves.is_empty());
     ensure!(!backlogs.is_empty(), "there are no edits of such files");
     backlogs.iter_mut().for_each(|(_, saves)| saves.sort_by(|a, b| a.path.cmp(&b.path)));
 
-    let floors = each_at_once(&backlogs, |(_, saves)| {
+    let floors = each_at_once(&backlogs, |(name, saves)| {
+        // `zstd -19` would take a quarter of an hour to find that it cannot shrink a gigabyte of this.
+        if *name == ARCHIVE {
+            return Ok(saves[0].new.len() as u64);
+        }
         let change = |it: &Save| Change { old: it.old.clone().unwrap_or_default(), new: it.new.clone() };
         floor::compressed_bytes(saves.iter().map(change))
     })?;
@@ -93,7 +135,7 @@ fn send(run: &Run, arguments: &Arguments, saves: &[Save], floor_bytes: u64) -> R
     let link = Link::new(arguments.mbit, arguments.round_trip_ms, arguments.loss_percent);
     let bed = Testbed::start_in_port(run, vec![Site::new(SHORE), Site::new(VESSEL).link(link)])?;
     let (from, to) = if arguments.from_shore { (SHORE, VESSEL) } else { (VESSEL, SHORE) };
-    let before: Files = saves.iter().filter_map(|it| Some((it.path.clone(), it.old.clone()?))).collect();
+    let before = before(saves);
     files::write_all(&bed.root(from), &before)?;
     bed.leave_port()?;
 
@@ -102,17 +144,13 @@ fn send(run: &Run, arguments: &Arguments, saves: &[Save], floor_bytes: u64) -> R
         // Saves count as a backlog only if the link has ended.
         poll(PATIENCE, || Ok(bed.lab.status(from)?.peers.iter().all(|peer| !peer.connected)))?;
     }
-    for (save, program) in saves.iter().zip([Program::Word, Program::Atomic, Program::Script].iter().cycle())
-    {
-        let (path, program) =
-            (bed.root(from).join(&save.path), save.old.as_ref().map_or(Program::Script, |_| *program));
-        fs::create_dir_all(path.parent().expect("it is under the root"))?;
-        program.save(&path, &save.new, 0..save.new.len())?;
-    }
+    saves.iter().enumerate().try_for_each(|(number, save)| save.make(&bed.root(from), number))?;
     bed.prepare()?;
     thread::sleep(Duration::from_secs(arguments.idle_seconds));
-    let cost = bed.cost(|| bed.heal().and_then(|()| bed.deliver(from)))?;
-    files::check_all(&bed.root(to), &saves.iter().map(|it| (it.path.clone(), it.new.clone())).collect())?;
+    let catch_up = || bed.cost(|| bed.heal().and_then(|()| bed.deliver(from)));
+    let (cost, loads) = bed.watch_link(to, arguments.mbit, Duration::from_secs(1), catch_up)?;
+    println!("tenths of the link in use, each second: {loads}");
+    files::check_all(&bed.root(to), &after(saves))?;
 
     let floor_seconds = crossing_seconds(floor_bytes as usize, arguments.mbit);
     let mut line = format!(

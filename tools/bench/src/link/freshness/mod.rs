@@ -1,6 +1,7 @@
 //! How long a small save takes to be readable elsewhere, whatever else the links are carrying.
 
 mod link_up;
+mod manners;
 
 use std::fs;
 use std::thread::{self, sleep};
@@ -48,8 +49,11 @@ pub struct Arguments {
     /// The length of a long log from the shore. The vessel's is a tenth of it.
     #[arg(long, default_value_t = 200_000)]
     entries: usize,
+    /// Makes the long log of changes to attributes instead of saves, which is several times as quick. Their entries are about as long.
+    #[arg(long)]
+    attributes: bool,
     /// What else is going on.
-    #[arg(long, value_enum, num_args = 1.., default_values = ["quiet", "primary-cut-off", "large-file", "backlog", "return", "return-behind-log"])]
+    #[arg(long, value_enum, num_args = 1.., default_values = ["quiet", "primary-cut-off", "large-file", "backlog", "return", "return-behind-log", "work-behind-log"])]
     situations: Vec<Situation>,
 }
 
@@ -65,6 +69,8 @@ enum Situation {
     Return,
     /// And a long log before that.
     ReturnBehindLog,
+    /// The same, with saves in folders that the log makes or moves, by replacement, and in answer to the other end's.
+    WorkBehindLog,
 }
 
 pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
@@ -74,7 +80,7 @@ pub fn run(run: &Run, arguments: &Arguments) -> Result<()> {
 }
 
 fn measure(run: &Run, arguments: &Arguments, situation: Situation) -> Result<Vec<String>> {
-    if matches!(situation, Situation::Return | Situation::ReturnBehindLog) {
+    if matches!(situation, Situation::Return | Situation::ReturnBehindLog | Situation::WorkBehindLog) {
         return link_up::measure(run, arguments, situation);
     }
     let bed = Testbed::start(run, firm(3, 1, 2.0))?;
@@ -82,7 +88,7 @@ fn measure(run: &Run, arguments: &Arguments, situation: Situation) -> Result<Vec
     let file_bytes = usize::from(arguments.backlog_file_kb) * KB;
     bed.follow(AUTHOR)?;
     match situation {
-        Situation::Quiet | Situation::Return | Situation::ReturnBehindLog => {}
+        Situation::Quiet | Situation::Return | Situation::ReturnBehindLog | Situation::WorkBehindLog => {}
         Situation::PrimaryCutOff => bed.lab.cut(PRIMARY)?,
         Situation::LargeFile => fs::write(root.join("large"), noise(run.seed, bytes))?,
         Situation::Backlog => (0..bytes / file_bytes).into_par_iter().try_for_each(|n| {
@@ -130,9 +136,15 @@ fn save_and_watch<const N: usize>(
             }));
             sleep(Duration::from_millis(rng.random_range(500..1500)));
         }
-        let mut times = readers.map(|_| Latencies::default());
+        let (mut times, mut in_order) =
+            (readers.map(|_| Latencies::default()), readers.map(|_| String::new()));
         for (reader, watcher) in watchers.into_iter().flat_map(|pair| pair.into_iter().enumerate()) {
-            times[reader].push(watcher.join().expect("no panic")?.unwrap_or(GIVE_UP));
+            let time = watcher.join().expect("no panic")?.unwrap_or(GIVE_UP);
+            in_order[reader] += &format!(" {:.1}", time.as_secs_f64());
+            times[reader].push(time);
+        }
+        for (reader, seconds) in readers.iter().zip(in_order) {
+            println!("Seconds for each save, {author} to {reader}:{seconds}");
         }
         Ok(times)
     })

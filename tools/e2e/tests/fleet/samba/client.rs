@@ -40,10 +40,12 @@ impl Client {
     #[track_caller]
     pub fn run(&mut self, commands: &str) -> String {
         let output: String = commands.split("; ").map(|command| self.ask(command)).collect();
-        assert!(
-            !output.contains("NT_STATUS") && self.process.try_wait().unwrap().is_none(),
-            "{commands}:\n{output}"
-        );
+        // `allinfo` also tries each of the share's earlier times, at which the file need not have existed.
+        let is_too_early = |line: &str| {
+            line.starts_with("pathinfo(@GMT-") && line.ends_with("NT_STATUS_OBJECT_NAME_NOT_FOUND")
+        };
+        let has_failed = output.lines().any(|line| line.contains("NT_STATUS") && !is_too_early(line));
+        assert!(!has_failed && self.process.try_wait().unwrap().is_none(), "{commands}:\n{output}");
         output
     }
 

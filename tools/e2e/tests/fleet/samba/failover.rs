@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use hawser_e2e::{Lab, Site, converge, listing, privileged};
+use hawser_e2e::{Lab, Site, converge, eventually, listing, privileged, sh};
 
 use super::{Client, shared};
 
@@ -49,4 +49,68 @@ fn clients_find_every_closed_file_at_the_next_node_and_are_refused_by_the_dead_o
     assert!(connect(lab.address("office-1").ip()).ask("ls").contains("tree connect failed"));
     converge(&lab);
     assert_eq!(listing(lab.mount("office-3")), ["hull.dwg = saved", "keel.dwg = later"]);
+}
+
+#[test]
+fn keepalived_keeps_the_address_on_a_node_that_is_well() {
+    if !privileged() {
+        return;
+    }
+    let lab = shared([Site::new("office").nodes(3)], &[]);
+    let (nodes, address) = (lab.nodes("office"), format!("{}/24", IpAddr::from(FLOATING)));
+    for node in &nodes {
+        let (etc, mount) = (lab.dir().join(node), lab.mount(node));
+        let (etc_text, mount) = (etc.to_str().unwrap(), mount.to_str().unwrap());
+        let args = [
+            "samba-failover",
+            "--mount",
+            mount,
+            "--address",
+            &address,
+            "--interface",
+            "lan0",
+            "--etc",
+            etc_text,
+        ];
+        let sets_up = || lab.hawser(node, &args).unwrap().status.success();
+        sh(lab.dir(), &format!("mkdir -p {node}/{{samba,keepalived}}"));
+        sh(&etc, "printf '[global]' > samba/smb.conf; echo theirs > keepalived/keepalived.conf");
+        assert!(!sets_up());
+        assert_eq!(sh(&etc, "cat */*; rm keepalived/*"), "theirs\n[global]");
+        assert!(sets_up() && sets_up());
+        let said = sh(
+            &etc,
+            "grep -c include samba/smb.conf; testparm -s --section-name=hawser --parameter-name=path samba/smb.conf",
+        );
+        assert_eq!(said, format!("1\n{mount}\n"));
+
+        // It ends with the lab's machine.
+        let mut keepalived = lab.command(node, "sh");
+        let script =
+            "exec keepalived -nlGP -f $PWD/keepalived/keepalived.conf -p $PWD/pid -r $PWD/vrrp.pid >log 2>&1";
+        let mut keepalived = keepalived.args(["-c", script]).current_dir(&etc).spawn().unwrap();
+        std::thread::spawn(move || keepalived.wait());
+    }
+    let holders = || {
+        let addresses = |node| lab.command(node, "ip").arg("address").output().unwrap().stdout;
+        Vec::from_iter(
+            nodes.iter().filter(|node| String::from_utf8_lossy(&addresses(node)).contains(&address)),
+        )
+    };
+    let mut first = Vec::new();
+    eventually("one node to take the address", || {
+        first = holders();
+        first.len() == 1
+    });
+    let client = nodes.iter().find(|node| *node != first[0]).unwrap();
+    sh(lab.mount(first[0]), "echo saved > hull.dwg");
+    let reads_it = || {
+        let said =
+            lab.smbclient(client, FLOATING.into(), "alice").args(["-c", "get hull.dwg -"]).output().unwrap();
+        String::from_utf8_lossy(&said.stdout).contains("saved\n")
+    };
+    eventually("the share", reads_it);
+    lab.kill(first[0]).unwrap();
+    eventually("the address to move", || matches!(holders()[..], [other] if other != first[0]));
+    eventually("the share at the next node", reads_it);
 }

@@ -1,0 +1,257 @@
+//! Writes a backup's tree out as a plain directory.
+//!
+//! A directory is private until all that is in it has been written, so nobody else can come between. A file that cannot
+//! be written whole is not left there.
+
+use std::ffi::OsStr;
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use hawser_content::{Checked, is_hole};
+use hawser_model::{ACCESS_ACL, Body, Content, DEFAULT_ACL, Name, Special};
+use hawser_tree::{Cursor, Ino, Item, Listed, View};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Timespec, Timestamps, XattrFlags};
+use rustix::io::Errno;
+
+use crate::blobs::{Part, Visitor};
+use crate::read::{catching, despite_damage};
+use crate::{Backup, Error, Result, Watcher, at, spell};
+
+const NAMES_AT_ONCE: usize = 1024;
+
+impl Backup<'_> {
+    /// Writes what is at or under `only` into the empty directory `to`, with the directories on the way there.
+    /// Returns how many things that made. The watcher hears of those that are left out, or not exactly as they were.
+    pub fn extract(&self, only: &[Name], to: &Path, watcher: &mut dyn Watcher) -> Result<u64> {
+        let view = catching(|| Ok(View::new(&self.rows)))?;
+        let way = catching(|| {
+            let absent = |_| Error::Refused(format!("this backup has no {}", spell(only)));
+            let mut way = vec![view.stat(Ino::ROOT).map_err(absent)?];
+            for name in only {
+                way.push(view.lookup(way[way.len() - 1].ino, name).map_err(absent)?);
+            }
+            Ok(way)
+        })?;
+        crate::directory::make_empty(to)?;
+        let here = File::open(to).map_err(at(to))?;
+        here.set_permissions(Permissions::from_mode(0o700)).map_err(at(to))?;
+        // Access lists that it has inherited would pass on to everything in it, and admit people whom the tree did not.
+        for list in [ACCESS_ACL, DEFAULT_ACL] {
+            match rustix::fs::fremovexattr(&here, list) {
+                Ok(()) | Err(Errno::NODATA | Errno::NOTSUP) => {}
+                Err(error) => return Err(at(to)(error)),
+            }
+        }
+        let (root, path, levels) = (way[0].clone(), Vec::new(), Vec::new());
+        let way = only.iter().zip(&way[1..]).map(|(name, it)| Listed {
+            name: name.clone(),
+            ino: it.ino,
+            kind: it.body.kind(),
+        });
+        let mut extraction =
+            Extraction { backup: self, view, watcher, way: way.collect(), to, here, path, levels, made: 0 };
+        extraction.enter(root);
+        extraction.run()?;
+        rustix::fs::syncfs(&extraction.here).map_err(at(to))?;
+        Ok(extraction.made)
+    }
+}
+
+struct Extraction<'a> {
+    backup: &'a Backup<'a>,
+    view: View<'a>,
+    watcher: &'a mut dyn Watcher,
+    /// The one name to take from each of the first directories.
+    way: Vec<Listed>,
+    to: &'a Path,
+    /// The directory that is being filled. Only this one is open, so a tree may be of any depth.
+    here: File,
+    /// Of what is being made.
+    path: Vec<Name>,
+    levels: Vec<Level>,
+    made: u64,
+}
+
+/// A directory that has been begun.
+struct Level {
+    item: Item,
+    names: std::vec::IntoIter<Listed>,
+    /// Where its next names begin, if it has more.
+    more: Option<Option<Cursor>>,
+}
+
+impl Extraction<'_> {
+    fn enter(&mut self, item: Item) {
+        let only = self.way.get(self.levels.len()).cloned();
+        self.levels.push(Level {
+            item,
+            more: only.is_none().then_some(None),
+            names: Vec::from_iter(only).into_iter(),
+        });
+    }
+
+    fn run(&mut self) -> Result<()> {
+        while let Some(level) = self.levels.last_mut() {
+            if let Some(Listed { name, ino, .. }) = level.names.next() {
+                self.path.push(name);
+                let made = catching(|| self.make(ino));
+                despite_damage(made, self.watcher, || spell(&self.path))?;
+            } else if let Some(after) = level.more.take() {
+                let page = catching(|| {
+                    self.view.list(level.item.ino, after.as_ref(), NAMES_AT_ONCE).map_err(broken)
+                });
+                if let Some(page) =
+                    despite_damage(page, self.watcher, || format!("names in {}/", spell(&self.path)))?
+                {
+                    (level.names, level.more) = (page.names.into_iter(), page.next.map(Some));
+                }
+            } else if let Some(Level { item, .. }) = self.levels.pop() {
+                let above = self.open(if self.levels.is_empty() { b"." } else { b".." })?;
+                self.dress(&self.within(b"."), &item);
+                self.here = above;
+            }
+            self.path.truncate(self.levels.len().saturating_sub(1));
+        }
+        Ok(())
+    }
+
+    fn make(&mut self, ino: Ino) -> Result<()> {
+        let mut item = self.view.stat(ino).map_err(broken)?;
+        // Nothing withholds a plain file.
+        if let Some(version) = self.view.withheld_version(&item) {
+            item.attrs = self.view.attrs_for_reuse(&version, item.attrs, item.place.parent);
+        }
+        let (name, shown) = (self.path[self.path.len() - 1].clone(), self.shown());
+        let path = self.within(name.as_bytes());
+        match &item.body {
+            Body::Directory => {
+                DirBuilder::new().mode(0o700).create(&path).map_err(at(&shown))?;
+                self.here = self.open(name.as_bytes())?;
+                self.enter(item);
+            }
+            Body::File(content) => {
+                let Some(part) = self.part_of(&item, *content)? else {
+                    self.watcher
+                        .complain(&spell(&self.path), "the site could not read it when the backup was made");
+                    return Ok(());
+                };
+                self.write(&path, &shown, part)?;
+                self.dress(&path, &item);
+            }
+            Body::Symlink(target) => {
+                std::os::unix::fs::symlink(OsStr::from_bytes(target), &path).map_err(at(&shown))?;
+                self.dress(&path, &item);
+            }
+            Body::Special(special) => match make_special(&path, *special) {
+                Ok(()) => self.dress(&path, &item),
+                Err(error) => {
+                    self.watcher.complain(&spell(&self.path), &format!("it cannot be made: {error}"));
+                    return Ok(());
+                }
+            },
+        }
+        self.made += 1;
+        Ok(())
+    }
+
+    fn part_of(&self, item: &Item, content: Content) -> Result<Option<Part>> {
+        if content.size == 0 {
+            return Ok(Some(Part { content, spot: Default::default() }));
+        }
+        Ok(self.backup.catalogue.of(item.seen.object)?.into_iter().find(|part| part.content == content))
+    }
+
+    fn write(&mut self, path: &Path, shown: &Path, part: Part) -> Result<()> {
+        let file =
+            OpenOptions::new().write(true).create_new(true).mode(0o600).open(path).map_err(at(shown))?;
+        let written = self.backup.vault.walk(part, &mut Filler { file: &file, shown, offset: 0 });
+        self.watcher.advance(part.content.size);
+        let ended = written.and_then(|()| file.set_len(part.content.size).map_err(at(shown)));
+        ended.inspect_err(|_| drop(fs::remove_file(path)))
+    }
+
+    /// Gives something its owner, attributes, rights and times. What cannot get its group or its access list is closed
+    /// to all but its owner.
+    fn dress(&mut self, path: &Path, Item { attrs, body, mtime, atime, .. }: &Item) {
+        let mut tell = |what: &str, outcome: io::Result<()>| {
+            let why = |error| format!("{what} cannot be set: {error}");
+            outcome.map_err(|error| self.watcher.complain(&spell(&self.path), &why(error))).is_ok()
+        };
+        let owned = std::os::unix::fs::lchown(path, Some(attrs.uid), Some(attrs.gid));
+        // Anybody but root gets files of their own, as from `tar`.
+        let mut is_exact =
+            if rustix::process::geteuid().is_root() { tell("its owner", owned) } else { owned.is_ok() };
+        for (name, value) in attrs.xattrs.iter() {
+            // The stored list may be from before a `chmod`.
+            let list = attrs.acl().filter(|_| name == ACCESS_ACL).map(|list| list.encode());
+            let set =
+                rustix::fs::lsetxattr(path, &name[..], list.as_ref().unwrap_or(value), XattrFlags::empty());
+            is_exact &= tell(&String::from_utf8_lossy(name), set.map_err(Into::into)) || name != ACCESS_ACL;
+        }
+        if !matches!(body, Body::Symlink(_)) {
+            let mode = if is_exact { attrs.mode } else { attrs.mode & 0o700 };
+            tell("its mode", fs::set_permissions(path, Permissions::from_mode(mode.into())));
+        }
+        let [last_access, last_modification] =
+            [atime, mtime].map(|time| Timespec { tv_sec: time.parts().0, tv_nsec: time.parts().1.into() });
+        let dated = rustix::fs::utimensat(
+            CWD,
+            path,
+            &Timestamps { last_access, last_modification },
+            AtFlags::SYMLINK_NOFOLLOW,
+        );
+        tell("its times", dated.map_err(Into::into));
+    }
+
+    fn within(&self, name: &[u8]) -> PathBuf {
+        Path::new(&format!("/proc/self/fd/{}", self.here.as_raw_fd())).join(OsStr::from_bytes(name))
+    }
+
+    fn open(&self, name: &[u8]) -> Result<File> {
+        let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        rustix::fs::openat(&self.here, name, flags, Mode::empty()).map(File::from).map_err(at(&self.shown()))
+    }
+
+    fn shown(&self) -> PathBuf {
+        self.to.join(spell(&self.path))
+    }
+}
+
+fn make_special(path: &Path, special: Special) -> rustix::io::Result<()> {
+    let (kind, device) = match special {
+        Special::Fifo => (FileType::Fifo, 0),
+        Special::Socket => (FileType::Socket, 0),
+        Special::CharDevice(number) => (FileType::CharacterDevice, number),
+        Special::BlockDevice(number) => (FileType::BlockDevice, number),
+    };
+    rustix::fs::mknodat(CWD, path, kind, Mode::RUSR | Mode::WUSR, device.into())
+}
+
+fn broken(error: hawser_tree::CallError) -> Error {
+    Error::Damaged("its tree".to_owned(), format!("is broken: {error}"))
+}
+
+/// Writes a file's chunks, and leaves its holes.
+struct Filler<'a> {
+    file: &'a File,
+    shown: &'a Path,
+    offset: u64,
+}
+
+impl Visitor for Filler<'_> {
+    fn skips(&mut self, Part { content, .. }: Part) -> Result<bool> {
+        self.offset += if is_hole(content) { content.size } else { 0 };
+        Ok(content.size == 0)
+    }
+
+    fn visit(&mut self, _: Part, blob: &Checked) -> Result<()> {
+        let bytes = blob.chunk().unwrap_or_default();
+        self.file.write_all_at(bytes, self.offset).map_err(at(self.shown))?;
+        self.offset += bytes.len() as u64;
+        Ok(())
+    }
+}

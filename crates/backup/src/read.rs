@@ -1,0 +1,170 @@
+//! One backup, opened: checking it, and making a node's stores from it.
+
+use std::collections::HashSet;
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::path::Path;
+
+use hawser_content::{Checked, Purpose};
+use hawser_tree::View;
+use hawser_tree::storage::{Rows, Scan, Table};
+
+use crate::blobs::{Catalogue, Part, Visitor};
+use crate::manifest::Manifest;
+use crate::packs::{Inventory, Spot};
+use crate::pages::Pages;
+use crate::{Error, Result, Summary, Vault, Watcher, at, spell};
+
+/// Beyond this a check forgets what it has read, which costs only time.
+const MOST_CHECKED: usize = 1 << 22;
+
+/// A site as it was at one moment.
+pub struct Backup<'a> {
+    pub(crate) vault: &'a Vault,
+    number: u64,
+    manifest: Manifest,
+    pub(crate) rows: Stored<'a>,
+    pub(crate) catalogue: Catalogue<'a>,
+}
+
+impl Vault {
+    /// The backup with this number, or the newest.
+    pub fn backup(&self, number: Option<u64>) -> Result<Backup<'_>> {
+        let found = self.numbers()?.into_iter().rfind(|it| number.is_none_or(|number| number == *it));
+        let number = found.ok_or_else(|| {
+            let which = number.map_or("finished backup".to_owned(), |number| format!("backup {number}"));
+            Error::Refused(format!("there is no {which} in {}", self.address("")))
+        })?;
+        let manifest = self.manifest(number)?;
+        let (rows, catalogue) = (Pages::open(self, manifest.rows)?, Pages::open(self, manifest.catalogue)?);
+        Ok(Backup { vault: self, number, manifest, rows: Stored(rows), catalogue: Catalogue(catalogue) })
+    }
+}
+
+impl Backup<'_> {
+    /// What it is.
+    pub fn summary(&self) -> Summary {
+        self.manifest.summary(self.number)
+    }
+
+    /// See [`crate::Opening::estate`].
+    pub fn estate(&self) -> &[u8] {
+        &self.manifest.opening.estate
+    }
+
+    /// Reads all of it, and tells the watcher of all damage.
+    pub fn verify(&self, watcher: &mut dyn Watcher) -> Result<()> {
+        despite_damage(self.vault.read::<Inventory>(self.manifest.inventory), watcher, || {
+            "metadata".to_owned()
+        })?;
+        for page in self.rows.0.all() {
+            despite_damage(page, watcher, || "metadata".to_owned())?;
+        }
+        self.walk_all(&mut Checker::default(), watcher)
+    }
+
+    /// Fills a node's two stores. The watcher hears of the files that are left out because they are damaged.
+    pub fn plant(&self, rows_dir: &Path, content_dir: &Path, watcher: &mut dyn Watcher) -> Result<()> {
+        let mut rows = hawser_store::Store::open(rows_dir).map_err(io::Error::other).map_err(at(rows_dir))?;
+        for page in self.rows.0.all() {
+            rows.import(&hawser_store::pack(&page?)).map_err(at(rows_dir))?;
+        }
+        rows.sync().map_err(at(rows_dir))?;
+        let store =
+            hawser_content::Store::open(content_dir, Default::default()).map_err(in_store(content_dir))?;
+        self.walk_all(&mut Planter(&store, content_dir), watcher)?;
+        store.sync().map_err(in_store(content_dir))
+    }
+
+    fn walk_all(&self, visitor: &mut impl Visitor, watcher: &mut dyn Watcher) -> Result<()> {
+        for row in self.catalogue.all() {
+            let Some((object, parts)) = despite_damage(row, watcher, || "some files".to_owned())? else {
+                continue;
+            };
+            for part in parts {
+                let name = || match catching(|| Ok(View::new(&self.rows).path_of(object, part.content))) {
+                    Ok(Some(path)) => spell(&path),
+                    Ok(None) => "an old version".to_owned(),
+                    Err(_) => "a file".to_owned(),
+                };
+                despite_damage(self.vault.walk(part, visitor), watcher, name)?;
+                watcher.advance(part.content.size);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Tells the watcher of damage, so that the work can go on. Other errors end it.
+pub(crate) fn despite_damage<T>(
+    outcome: Result<T>,
+    watcher: &mut dyn Watcher,
+    what: impl FnOnce() -> String,
+) -> Result<Option<T>> {
+    match outcome {
+        Err(damage @ Error::Damaged(..)) => {
+            watcher.complain(&what(), &damage.to_string());
+            Ok(None)
+        }
+        other => other.map(Some),
+    }
+}
+
+/// Reads each blob once.
+#[derive(Default)]
+pub(crate) struct Checker(HashSet<Spot>);
+
+impl Visitor for Checker {
+    fn skips(&mut self, part: Part) -> Result<bool> {
+        Ok(self.0.contains(&part.spot))
+    }
+
+    fn visit(&mut self, part: Part, _: &Checked) -> Result<()> {
+        if self.0.len() >= MOST_CHECKED {
+            self.0.clear();
+        }
+        self.0.insert(part.spot);
+        Ok(())
+    }
+}
+
+struct Planter<'a>(&'a hawser_content::Store, &'a Path);
+
+impl Visitor for Planter<'_> {
+    fn skips(&mut self, part: Part) -> Result<bool> {
+        self.0.holds(part.content).map_err(in_store(self.1))
+    }
+
+    fn visit(&mut self, _: Part, blob: &Checked) -> Result<()> {
+        self.0.put(blob.blob(), Purpose::Save).map(drop).map_err(in_store(self.1))
+    }
+}
+
+fn in_store(dir: &Path) -> impl Fn(hawser_content::Error) -> Error {
+    move |error| at(dir)(io::Error::other(error))
+}
+
+/// A backup's rows. [`Rows`] has no errors, so they must be read within [`catching`].
+pub(crate) struct Stored<'a>(pub Pages<'a>);
+
+impl Rows for Stored<'_> {
+    fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
+        or_unwind(self.0.get(&[&[table as u8], key].concat()))
+    }
+
+    fn scan(&self, table: Table, prefix: &[u8], from: &[u8]) -> Scan<'_> {
+        let [prefix, from] = [prefix, from].map(|key| [&[table as u8], key].concat());
+        let rows = self.0.scan(from).map(or_unwind).take_while(move |(key, _)| key.starts_with(&prefix));
+        Box::new(rows.map(|(key, value)| (key[1..].to_vec(), value)))
+    }
+}
+
+fn or_unwind<T>(outcome: Result<T>) -> T {
+    outcome.unwrap_or_else(|error| resume_unwind(Box::new(error)))
+}
+
+/// Runs `work`, and gives the error of any [`Stored`] that it reads.
+pub(crate) fn catching<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(work))
+        .unwrap_or_else(|thrown| Err(*thrown.downcast().unwrap_or_else(|panic| resume_unwind(panic))))
+}

@@ -1,0 +1,112 @@
+//! Tells a program that opens a guarded file for editing that another site has it open.
+//!
+//! Invariant: only an open that cannot be a save is refused. It asks to read and write, neither creates nor truncates, and comes
+//! from a process that has not had the file open. So while Kari edits a drawing at sea, Ola's program gets `ETXTBSY`, which Samba
+//! passes on as a sharing violation, and offers to open it read-only. Had it loaded the drawing before, it could save as ever.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+
+use hawser_model::{Document, Notice, Notices, SiteId};
+use hawser_site::View;
+use hawser_tree::Ino;
+use parking_lot::{Mutex, RwLock};
+
+use crate::callers::inquiry::Inquiry;
+use crate::callers::process::Process;
+use crate::in_use::watch::document;
+use crate::open::closing::DESCRIPTORS_KNOWN_WITHIN;
+use crate::{Access, Caller, Errno, FileSystem, Result};
+
+/// On a directory: the extensions that are guarded beneath it, between slashes, or `*` for all. The nearest such directory decides.
+pub const GUARD_XATTR: &[u8] = b"trusted.hawser.guard";
+
+const REMEMBERED_REFUSALS: usize = 4096;
+
+/// The notices that a node knows of.
+#[derive(Default)]
+pub struct InUse {
+    /// Those of its own site.
+    pub here: BTreeSet<Notice>,
+    /// Those of the sites within reach.
+    pub elsewhere: Arc<Notices>,
+}
+
+impl InUse {
+    /// Other sites' notices of one file.
+    pub fn elsewhere_of(&self, document: Document) -> impl Iterator<Item = (SiteId, Notice)> {
+        self.elsewhere.iter().flat_map(move |(site, all)| document.among(all).map(|notice| (*site, notice)))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Guard {
+    in_use: RwLock<Arc<InUse>>,
+    /// Whoever has been told, and has then opened the file read-only, is told again while that notice stands.
+    refused: Mutex<HashSet<(Process, Notice)>>,
+}
+
+/// Whether an administrator has chosen that a second site is told when `file` is in use.
+pub fn is_guarded(rows: &View, file: Ino) -> bool {
+    let view = rows.tree();
+    let Some(at) = view.locate(file) else { return false };
+    let mut above = std::iter::successors(Some(at.dir), |dir| Some(view.locate(*dir)?.dir));
+    let rule =
+        above.find_map(|dir| view.stat(dir).ok()?.attrs.xattrs.remove(GUARD_XATTR)).unwrap_or_default();
+    let name = at.name.as_bytes().to_ascii_lowercase();
+    let mut extensions = rule.split(|byte| *byte == b'/').filter(|it| !it.is_empty());
+    extensions.any(|it| it == b"*" || name.strip_suffix(it).is_some_and(|stem| stem.ends_with(b".")))
+}
+
+impl FileSystem {
+    /// As last [set](Self::set_in_use).
+    pub fn in_use(&self) -> Arc<InUse> {
+        self.0.guard.in_use.read().clone()
+    }
+
+    /// Says which files are open for editing in the fleet.
+    pub fn set_in_use(&self, in_use: InUse) {
+        let stands = |notice: &Notice| in_use.elsewhere.values().any(|all| all.contains(notice));
+        self.0.guard.refused.lock().retain(|(_, notice)| stands(notice));
+        let _freed_outside_the_lock = std::mem::replace(&mut *self.0.guard.in_use.write(), in_use.into());
+    }
+
+    pub(crate) async fn refuse_if_open_elsewhere(
+        &self,
+        caller: Caller,
+        rows: &View,
+        file: Ino,
+        access: Access,
+    ) -> Result<()> {
+        if !access.read || !access.write || access.truncate || access.append {
+            return Ok(());
+        }
+        let Some(refusal) = self.refusal_for(caller, rows, file) else { return Ok(()) };
+        // The kernel keeps `O_CREAT` to itself if the file is there, and Samba overwrites a file without `O_TRUNC`.
+        if self.ask(Inquiry::MayCreate { thread: caller.thread }, DESCRIPTORS_KNOWN_WITHIN).await
+            != Some(false)
+        {
+            return Ok(());
+        }
+        let mut refused = self.0.guard.refused.lock();
+        if refused.len() < REMEMBERED_REFUSALS {
+            refused.insert(refusal);
+        }
+        Err(Errno::TXTBSY)
+    }
+
+    fn refusal_for(&self, caller: Caller, rows: &View, file: Ino) -> Option<(Process, Notice)> {
+        let in_use = Some(self.in_use()).filter(|it| !it.elsewhere.is_empty())?;
+        let document = document(rows, file)?;
+        let (_, notice) = in_use.elsewhere_of(document).next().filter(|_| is_guarded(rows, file))?;
+        let process = self.0.threads.process_of(caller.thread)?;
+        let name = self.address_in(rows, caller, &self.reached_by(rows, file)?.0);
+        let has_read = self.0.editors.lock().has_used(process, name);
+        let has_open =
+            !self.0.handles.those(|it| it.file.ino == file && it.process == Some(process)).is_empty();
+        let was_told = self.0.guard.refused.lock().get(&(process, notice)).is_some();
+        // As after a new connection to Samba, which is a new process.
+        let user_is_editing = document.among(&in_use.here).any(|it| it.uid == caller.uid);
+        (!user_is_editing && (was_told || !has_read && !has_open)).then_some((process, notice))
+    }
+}

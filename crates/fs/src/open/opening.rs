@@ -1,0 +1,203 @@
+//! Opening a file: which version the handle begins with, and what its process had seen of that name before.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use hawser_model::{Body, Seen};
+use hawser_tree::{Basis, Ino, Item};
+use parking_lot::Mutex;
+
+use crate::callers::process::{Process, lineage};
+use crate::editors::{Address, Editor, Tie};
+use crate::locks::claims::Use;
+use crate::locks::lost::Program;
+use crate::nfs::{READ, WRITE};
+use crate::open::file::{OpenFile, State};
+use crate::open::handles::Handle;
+use crate::{Access, Caller, Edit, Errno, FileSystem, Opened, Result};
+
+/// How a process came to a file that it opens.
+#[derive(Default)]
+pub(crate) struct Way {
+    name: Option<Address>,
+    by_conflict_name: bool,
+    basis: Option<Basis>,
+    read_before: Option<Seen>,
+    unread: bool,
+    is_blind: bool,
+}
+
+impl Way {
+    /// A new file is a conflict copy if it is the next version of one that has just left that name.
+    pub fn to_new(name: Address, file: &Item) -> Self {
+        Self { name: Some(name), by_conflict_name: file.is_copy, ..Self::default() }
+    }
+}
+
+impl FileSystem {
+    /// Opens a regular file. A truncation is staged like any write, so nobody else sees it yet.
+    pub async fn open(&self, caller: Caller, ino: Ino, access: Access) -> Result<Opened> {
+        let site = &self.0.site;
+        self.hasten_release(ino);
+        let rows = site.fresh().await;
+        let file = match self.0.files.get(ino) {
+            Some(file) => file,
+            None => match self.item(&rows, ino)?.0 {
+                item @ Item { body: Body::File(_), .. } => {
+                    self.0.files.get_or_open(site, item, rows.position())
+                }
+                item => return Err(if item.body.is_directory() { Errno::ISDIR } else { Errno::INVAL }),
+            },
+        };
+        let process = self.0.threads.process_of(caller.thread);
+        if process.is_some_and(Process::is_nfs_server) {
+            let rights = u16::from(access.read) * READ + u16::from(access.write || access.truncate) * WRITE;
+            self.admit_workstations(caller, ino, rights)?;
+        }
+        self.refuse_if_open_elsewhere(caller, &rows, ino, access).await?;
+        let claim = match Use::of(access, process) {
+            Some(wanted) => Some(self.claim(ino, wanted, Program::of(caller.uid, process)).await?),
+            None => None,
+        };
+        if access.truncate || !file.state.lock().await.pages.is_current() {
+            file.outwait_page_reads().await;
+        }
+        file.outwait_refused_writes().await;
+        self.discard_unlocked_writes_to(&file).await;
+        if access.truncate {
+            self.check_locks_of(caller.into(), None)?;
+        }
+        let _turn = if access.truncate { Some(file.turn.lock().await) } else { None };
+        if access.truncate {
+            self.drop_privileges(caller.into(), &file, access.drop_set_id).await?;
+        }
+        let mut state = file.state.lock().await;
+        state.observe(site, &rows);
+        // This node may have saved and closed the file since `rows`.
+        state.observe(site, &site.view());
+        if caller.uid != 0 && !access.truncate && self.is_withheld_from(caller, &state.item) {
+            return Err(if state.shown { Errno::ACCESS } else { Errno::STALE });
+        }
+        while !access.truncate && state.unsaved.is_none() && !site.keep_within_reach(state.base()).await {
+            let base = state.base();
+            match state.has_moved_on(site, base).await {
+                true => {}
+                // The bytes are damaged, which is for a read to say.
+                false if state.shown => break,
+                // The kernel then looks the name up again.
+                false => return Err(Errno::STALE),
+            }
+        }
+
+        if access.truncate {
+            self.announce_overwrite(ino, &mut state, caller.uid).await;
+        }
+
+        let view = rows.tree();
+        let (mut way, mut is_stale) = (Way { is_blind: true, ..Way::default() }, false);
+        if let Some((at, by_conflict_name)) = self.reached_by(&rows, ino) {
+            way.by_conflict_name = by_conflict_name;
+            if by_conflict_name && access.read {
+                self.0.append_runs.lock().end_beside(&state.item);
+            }
+            let name = self.address_in(&rows, caller, &at);
+            let (editor, mut editors) = (Editor::new(process, caller.uid), self.0.editors.lock());
+            let (reads, basis) = (access.read && !access.truncate, editors.basis(editor, name));
+            // SQLite starts a companion afresh without reading it, and loses nothing by that.
+            let basis = basis.filter(|_| !view.is_companion_in_use(&state.item.place));
+            // Samba and HDF5 open a file for reading even to overwrite it, so only a read counts.
+            is_stale = basis.is_some_and(|it| it.seen != state.item.seen);
+            let lacks_proof =
+                || basis != Some(state.item.seen.into()) && view.may_hold_foreign_work(&state.item);
+            way.read_before = basis.map(|basis| basis.seen);
+            way.unread = reads && state.size() > 0 && (is_stale || lacks_proof());
+            (way.name, way.is_blind) = (Some(name), basis.is_none() && (!reads || way.unread));
+            if reads && !way.unread {
+                editors.read(editor, name, state.item.seen, false);
+            } else if reads && basis.is_none() {
+                editors.saw(editor, name, state.item.seen, Tie::Opened);
+            } else {
+                way.basis = basis;
+            }
+        }
+        // A read from the kernel's cache would go unnoticed, and a save would then leave a needless copy.
+        let unchanged = state.pages.is_current() && !(way.unread && is_stale);
+        // `echo >/dev/stderr` is a step in writing the job's output, which is unfinished for as long as that is open.
+        let originals = match access.truncate && access.by_descriptor {
+            true => self.writers_inherited_by(caller, ino),
+            false => Vec::new(),
+        };
+        let handle = self.add_handle(caller, process, &file, &state, access, way);
+        *handle.claim.lock() = claim;
+        if access.truncate {
+            for emptier in originals.iter().chain([&handle]) {
+                self.stage(emptier, &mut state, &Edit::Truncate(0)).expect("a truncation needs no room");
+            }
+        }
+        Ok(handle.opened(&state, unchanged))
+    }
+
+    /// The handles for writing `file` that the caller may have a descriptor of.
+    fn writers_inherited_by(&self, caller: Caller, file: Ino) -> Vec<Arc<Handle>> {
+        let lineage = lineage(caller.thread);
+        let may_be_ancestor = |opener: Process| lineage.contains(&opener.pid()) || !opener.may_be_running();
+        self.0
+            .handles
+            .those(|it| it.file.ino == file && it.may_write() && it.process.is_some_and(may_be_ancestor))
+    }
+
+    pub(crate) fn add_handle(
+        &self,
+        caller: Caller,
+        process: Option<Process>,
+        file: &Arc<OpenFile>,
+        state: &State,
+        access: Access,
+        Way { name, by_conflict_name, basis, read_before, unread, is_blind }: Way,
+    ) -> Arc<Handle> {
+        self.0.site.note_opened(&state.item);
+        let document = process.zip(name);
+        let handle = |id| Handle {
+            id,
+            file: file.clone(),
+            uid: caller.uid,
+            access,
+            process,
+            writer: Mutex::new(Program::of(caller.uid, process)),
+            by_real_name: !by_conflict_name,
+            basis: Mutex::new(basis),
+            read_before,
+            is_blind: is_blind.into(),
+            document,
+            unread_bytes: if unread { state.size() } else { 0 }.into(),
+            bypasses_cache: self.bypasses_cache(access),
+            is_direct: false.into(),
+            run: Mutex::default(),
+            has_written: false.into(),
+            has_just_emptied: false.into(),
+            habit: Mutex::default(),
+            knows_content: (access.read && !unread).into(),
+            locks_database: false.into(),
+            backoff: Mutex::default(),
+            claim: Mutex::default(),
+            wrote_back: false.into(),
+            closed_since_lock: AtomicBool::new(false),
+            dropping_pages: state.pages.changes.into(),
+            discards: state.discards.into(),
+        };
+        let (id, handle) = self.0.handles.add(handle);
+        handle.of_samba().inspect(|document| self.0.documents.lock().opened(*document, id, file.ino));
+        handle
+    }
+
+    /// All do, if the kernel can map a file through such a handle. It would put one read together from the size of one
+    /// version and the pages of another, and would not tell the node who has read. Appends must in any case: it would put them
+    /// where it last saw the file end, and would split one at a page boundary, where another node's record could then get in.
+    fn bypasses_cache(&self, access: Access) -> bool {
+        access.write && access.append || self.0.can_bypass.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn has_neighbours(&self) -> bool {
+        self.0.site.log().group().borrow().nodes.len() > 1
+    }
+}

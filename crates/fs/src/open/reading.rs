@@ -1,0 +1,168 @@
+//! Reading an open file: its newest saved version, under the writes that are staged on this node.
+
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use hawser_model::Content;
+use hawser_site::BytesError;
+
+use crate::error::Cause;
+use crate::open::handles::Handle;
+use crate::open::stage::{Piece, Stage};
+use crate::{Errno, FileSystem, HandleId, Result};
+
+/// What `lseek` looks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Seek {
+    /// `SEEK_DATA`.
+    Data,
+    /// `SEEK_HOLE`.
+    Hole,
+}
+
+impl FileSystem {
+    /// Up to `len` bytes; fewer only at the end of the file.
+    pub async fn read(&self, handle: HandleId, offset: u64, len: usize) -> Result<Bytes> {
+        self.read_into(false, handle, offset, len).await
+    }
+
+    /// Like [`Self::read`], for the kernel's cache.
+    pub async fn read_pages(&self, handle: HandleId, offset: u64, len: usize) -> Result<Bytes> {
+        let file = self.0.handles.get(handle)?.file.clone();
+        let _reading = file.begin_page_read();
+        let state = file.state.lock().await;
+        let (of, is_index) = (state.pages.twins, state.index.is_some());
+        drop(state);
+        let bytes = self.read_into(true, handle, offset, len).await?;
+        let mapper = (!is_index && self.has_neighbours()).then(|| self.mappers_of(&file).pop()).flatten();
+        if let Some(mapper) = &mapper {
+            // No call will tell of a store into these pages.
+            self.announce_overwrite(file.ino, &mut *file.state.lock().await, mapper.uid).await;
+        }
+        let mut twins = self.0.twins.lock();
+        twins.forget(of, &(offset..offset + len as u64));
+        if mapper.is_some() {
+            twins.keep(of, offset, &bytes);
+        }
+        Ok(bytes)
+    }
+
+    async fn read_into(
+        &self,
+        is_for_cache: bool,
+        handle: HandleId,
+        offset: u64,
+        len: usize,
+    ) -> Result<Bytes> {
+        let (site, handle) = (&self.0.site, self.0.handles.get(handle)?);
+        let rows = site.fresh().await;
+        if let Some(document) = handle.document
+            && offset < handle.unread_bytes.load(Ordering::Relaxed)
+            && handle.unread_bytes.swap(0, Ordering::Relaxed) > 0
+            && self.counts_as_seen(&handle, document)
+            && !handle.knows_content.swap(true, Ordering::Relaxed)
+        {
+            *handle.basis.lock() = None;
+            handle.is_blind.store(false, Ordering::Relaxed);
+            let seen = handle.file.state.lock().await.item.seen;
+            let is_copying = handle.read_before.is_some() && self.has_opened_output_since(&handle);
+            self.0.editors.lock().read(handle.editor(), document.1, seen, is_copying);
+        }
+        loop {
+            let mut state = handle.file.state.lock().await;
+            if let Some(index) = &state.index {
+                return Ok(index.read(offset, len));
+            }
+            state.observe(site, &rows);
+            self.check_lock_for_reading(&handle, &state.item)?;
+            if is_for_cache {
+                let size = state.size();
+                state.pages.read(&(offset..offset.saturating_add(len as u64)), size);
+            }
+            let base = state.base();
+            let _pin = site.content().pin(base);
+            let read = match &state.unsaved {
+                Some(unsaved) => self.read_staged(base, &unsaved.stage, offset, len).await?,
+                None if offset >= base.size => Ok(Bytes::new()),
+                None => {
+                    drop(state);
+                    let len = len.min((base.size - offset) as usize);
+                    let run = handle.run.lock().note(offset, len);
+                    if let Some(bytes) = self.0.read_ahead.read(site.content(), base, offset, len, run).await
+                    {
+                        return Ok(bytes);
+                    }
+                    match site.read(base, offset, len).await {
+                        Ok(bytes) => return Ok(bytes),
+                        failed => {
+                            state = handle.file.state.lock().await;
+                            failed
+                        }
+                    }
+                }
+            };
+            if read == Err(BytesError::Lost) {
+                if state.has_moved_on(site, base).await {
+                    continue;
+                }
+                site.report_loss(base, offset, len).await;
+            }
+            return read.map_err(Cause::errno);
+        }
+    }
+
+    /// Whether the process that opened `input` has since opened another file for writing, as whatever copies a file does.
+    fn has_opened_output_since(&self, input: &Handle) -> bool {
+        let is_later = |it: &Handle| it.process == input.process && it.id.0 > input.id.0;
+        !self.0.handles.those(|it| is_later(it) && it.may_write() && it.file.ino != input.file.ino).is_empty()
+    }
+
+    /// The inner error is about the bytes of `base`.
+    pub(crate) async fn read_staged(
+        &self,
+        base: Content,
+        stage: &Stage,
+        offset: u64,
+        len: usize,
+    ) -> Result<Result<Bytes, BytesError>> {
+        let mut bytes = Vec::with_capacity(len);
+        for piece in stage.pieces(base.size, offset..offset.saturating_add(len as u64)) {
+            let filled = bytes.len();
+            match piece {
+                Piece::Base(range) => match self.0.site.read(base, range.start, range.count()).await {
+                    Ok(saved) => bytes.extend_from_slice(&saved),
+                    failed => return Ok(failed),
+                },
+                Piece::Staged(range) => {
+                    bytes.resize((range.end - offset) as usize, 0);
+                    stage.read(base.size, range.start, &mut bytes[filled..]).map_err(Cause::errno)?;
+                }
+                Piece::Zeros(range) => bytes.resize((range.end - offset) as usize, 0),
+            }
+        }
+        Ok(Ok(bytes.into()))
+    }
+
+    /// Finds data or a hole. A file with unsaved writes counts as data throughout, as POSIX allows.
+    pub async fn seek(&self, handle: HandleId, offset: u64, seek: Seek) -> Result<u64> {
+        let (site, handle) = (&self.0.site, self.0.handles.get(handle)?);
+        let rows = site.fresh().await;
+        let mut state = handle.file.state.lock().await;
+        state.observe(site, &rows);
+        let (base, size) = (state.base(), state.size());
+        if offset >= size {
+            return Err(Errno::NXIO);
+        }
+        let store = site.content().clone();
+        let found = match seek {
+            _ if state.unsaved.is_some() || state.index.is_some() => None,
+            // If the bytes are not on this node, a read will fetch them.
+            Seek::Data => hawser_site::blocking(move || store.next_data(base, offset)).await.ok(),
+            Seek::Hole => hawser_site::blocking(move || store.next_hole(base, offset)).await.ok(),
+        };
+        match seek {
+            Seek::Data => Some(found.unwrap_or(offset)).filter(|found| *found < size).ok_or(Errno::NXIO),
+            Seek::Hole => Ok(found.unwrap_or(size)),
+        }
+    }
+}

@@ -1,0 +1,289 @@
+//! Writing to an open file. Every change is staged on this node, in the file's turn, until a save takes it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use hawser_tree::Companion;
+
+use crate::callers::process::Process;
+use crate::error::Cause;
+use crate::file_system::now;
+use crate::locks::lost::Program;
+use crate::open::file::{State, Unsaved};
+use crate::open::handles::Handle;
+use crate::open::page_copies::TwinsOf;
+use crate::open::progress::{Change, SAVE_AFTER};
+use crate::open::save::Occasion;
+use crate::open::stage::Stage;
+use crate::{Caller, Edit, Errno, FileSystem, HandleId, Result};
+
+/// The largest file: 8 TiB.
+pub(crate) const MAX_FILE_BYTES: u64 = 1 << 43;
+
+/// Where a write comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    /// `drop_set_id` is as in [`crate::Access`].
+    Call { drop_set_id: bool },
+    /// The kernel is writing a page back. No program hears of a refusal, and all that share the page would lose it.
+    Mapping,
+}
+
+impl FileSystem {
+    /// Says who makes the next edit through `handle`. The kernel lets a file have one at a time.
+    pub fn write_as(&self, caller: Caller, handle: HandleId) {
+        if let Ok(handle) = self.0.handles.get(handle) {
+            let id = self.0.threads.process_of(caller.thread).map_or(0, Process::pid);
+            *handle.writer.lock() = Program { uid: caller.uid, id };
+        }
+    }
+
+    /// Stages a change to the file's bytes. `drop_set_id` is as in [`crate::Access`].
+    pub async fn edit(&self, handle: HandleId, edit: Edit, drop_set_id: bool) -> Result<()> {
+        self.write(&*self.0.handles.get(handle)?, edit, Source::Call { drop_set_id }, &[]).await
+    }
+
+    /// Like [`Self::edit`], for pages of a mapping. The kernel has kept those for long enough already.
+    ///
+    /// A refusal goes to the handles that may have mapped the file. The kernel would pass it on to any
+    /// program that next reads or closes it.
+    pub async fn write_back(&self, id: HandleId, edit: Edit) -> Result<()> {
+        let handle = self.0.handles.get(id)?;
+        handle.wrote_back.store(true, Ordering::Relaxed);
+        let Edit::Write { offset, data } = edit else { return Err(Errno::INVAL) };
+        let of = handle.file.state.lock().await.pages.twins;
+        let (changes, was) = self.0.twins.lock().changes(of, offset, &data);
+        for change in changes {
+            let edit = Edit::Write { offset: offset + change.start as u64, data: data.slice(change.clone()) };
+            if let Err(error) = self.write(&handle, edit, Source::Mapping, &was[change]).await {
+                let mut state = handle.file.state.lock().await;
+                state.abandoned.insert(id, error);
+                self.fail_mappings(&handle.file, &mut state, error);
+                return Ok(());
+            }
+        }
+        let due = Instant::now() + SAVE_AFTER / 20;
+        handle.file.update_unsaved(|unsaved| unsaved.due = unsaved.due.min(due)).await;
+        Ok(())
+    }
+
+    /// `was` is what a mapping had there before it was stored into, as far as that is known.
+    async fn write(&self, handle: &Handle, edit: Edit, source: Source, was: &[Option<u8>]) -> Result<()> {
+        let _writing = self.0.writing.read().await;
+        let written = self.try_write(handle, edit.clone(), source, was).await;
+        handle.file.state.lock().await.progress.note_outcome(handle.id, &edit, written);
+        if written.is_err() {
+            // The kernel puts a write in its cache before it asks, and leaves it there when refused.
+            handle.file.state.lock().await.pages.outdate();
+            self.refresh(&handle.file);
+        }
+        written
+    }
+
+    async fn try_write(&self, handle: &Handle, edit: Edit, source: Source, was: &[Option<u8>]) -> Result<()> {
+        let file = &handle.file;
+        if let Edit::Truncate(_) = edit {
+            // It cuts all that has been saved by now.
+            self.0.site.fresh().await;
+        } else if source != Source::Mapping && !matches!(edit, Edit::Append(_)) && self.has_neighbours() {
+            self.catch_up_before_writing(file).await;
+        }
+        let turn = file.turn.lock().await;
+        self.discard_unlocked_writes(file, &turn).await;
+        self.finish_closed_save(file, &edit, &turn).await;
+        self.drop_privileges(handle.writer(), file, source == Source::Call { drop_set_id: true }).await?;
+        let mut state = file.state.lock().await;
+        if let Some(index) = &mut state.index {
+            return index.apply(&edit);
+        }
+        if let Some(error) = state.abandoned.get(&handle.id) {
+            return Err(*error);
+        }
+        if state.unsaved.is_none() || state.database.is_none() && state.size() == 0 {
+            state.database = self.role_of(&state.item).database.or(state.database);
+        }
+        self.check_locks_of(handle.writer(), None)?;
+        // It may have read writes that were then thrown away, and would be patching bytes that are not there.
+        match edit {
+            Edit::Truncate(0) => handle.discards.store(state.discards, Ordering::Relaxed),
+            Edit::Append(_) => {}
+            _ if handle.access.read && handle.discards.load(Ordering::Relaxed) != state.discards => {
+                return Err(state.discarded_for);
+            }
+            _ => {}
+        }
+        if edit.reach(state.size()) > MAX_FILE_BYTES {
+            return Err(Errno::FBIG);
+        }
+        // Making a file longer cuts nothing, also of what other nodes save meanwhile.
+        let edit = match edit {
+            Edit::Truncate(size) if size > 0 => {
+                state.observe(&self.0.site, &self.0.site.view());
+                if size >= state.size() { Edit::Grow(size) } else { edit }
+            }
+            _ => edit,
+        };
+        self.admit_edit(handle, &mut state, &edit).await?;
+        // Without `fsync` this is how a program hears that its commits are no longer being saved.
+        let is_refused_log = state.kept_under.is_some()
+            && matches!(edit, Edit::Write { .. })
+            && self.role_of(&state.item).companion == Some(Companion::Wal);
+        if is_refused_log || state.unsaved.as_ref().is_some_and(|unsaved| !unsaved.stage.takes(&edit)) {
+            drop(state);
+            self.save(file, &turn, Occasion::StageFull).await?;
+            state = file.state.lock().await;
+        }
+        if Change::by(&edit, state.base().size) == Change::Rewritten {
+            self.announce_overwrite(file.ino, &mut state, handle.uid).await;
+        }
+        let is_late = self.store_covers_later_save(&state, &edit, was).await;
+        let mut staged = self.stage_from(source, handle, &mut state, &edit);
+        state.unsaved.iter_mut().for_each(|unsaved| unsaved.overwritten.has_late_store |= is_late);
+        let unsaved_bytes = state.unsaved.as_ref().map_or(0, |unsaved| unsaved.stage.room_needed());
+        drop(state);
+        let mut room = self.0.site.search_for_room(Some(handle.uid), unsaved_bytes);
+        while staged == Err(Errno::NOSPC) && room.find().await {
+            staged = self.stage_from(source, handle, &mut *file.state.lock().await, &edit);
+        }
+        staged
+    }
+
+    /// The caller has the file's turn.
+    pub(crate) fn stage(&self, handle: &Handle, state: &mut State, edit: &Edit) -> Result<()> {
+        match &mut state.index {
+            Some(index) => index.apply(edit),
+            None => self.stage_from(Source::Call { drop_set_id: false }, handle, state, edit),
+        }
+    }
+
+    fn stage_from(&self, source: Source, handle: &Handle, state: &mut State, edit: &Edit) -> Result<()> {
+        let refills = state.unsaved.is_none()
+            && source != Source::Mapping
+            && matches!(edit, Edit::Write { offset: 0, .. })
+            && handle.has_just_emptied.load(Ordering::Relaxed);
+        let mut truncated = (refills || matches!(edit, Edit::Truncate(_))).then(|| {
+            let rows = self.0.site.view();
+            state.observe(&self.0.site, &rows);
+            state.as_truncated(&rows)
+        });
+        let (now, change) = (now(), Change::by(edit, state.size()));
+        let (changed, base) = (edit.range(state.size()), state.base());
+        let apply = |stage: &mut Stage| match (source, edit) {
+            (Source::Mapping, Edit::Write { offset, data }) => {
+                state.pages.trusted(changed.clone()).into_iter().try_for_each(|part| {
+                    let data = data.slice((part.start - offset) as usize..(part.end - offset) as usize);
+                    stage.apply_without_room(&Edit::Write { offset: part.start, data }).map_err(Cause::errno)
+                })
+            }
+            _ => stage.apply(edit).map_err(Cause::errno),
+        };
+        let unsaved = match &mut state.unsaved {
+            Some(unsaved) => {
+                apply(Arc::get_mut(&mut unsaved.stage).expect("no save is in progress"))?;
+                unsaved
+            }
+            none => {
+                let mut stage = Stage::new(&self.0.staging, edit);
+                apply(&mut stage)?;
+                none.insert(Unsaved::new(stage, now))
+            }
+        };
+        if state.stay.is_none() && unsaved.stage.is_large() {
+            state.stay = self.0.site.content().stay();
+        }
+        (unsaved.mtime, unsaved.ctime, unsaved.uid) = (now, now, handle.uid);
+        let appends = matches!(edit, Edit::Append(_));
+        if !appends {
+            unsaved.basis = unsaved.basis.or(handle.basis.lock().take());
+        }
+        // An append to an empty file writes all of it.
+        if !appends || changed.start == 0 {
+            handle.knows_content.store(true, Ordering::Relaxed);
+        }
+        let empties = matches!(edit, Edit::Truncate(0));
+        handle.has_just_emptied.store(empties, Ordering::Relaxed);
+        unsaved.refilled = truncated.take_if(|_| refills).or(unsaved.refilled);
+        unsaved.truncated = unsaved.truncated.filter(|_| !empties).or(truncated);
+        match edit {
+            Edit::Write { .. } | Edit::Zero(_) if unsaved.truncated.is_none() => {
+                // A call comes after all that has been saved by now. A store may have been made long ago.
+                if source != Source::Mapping {
+                    unsaved.overwritten.remove(changed.clone());
+                }
+                unsaved.overwritten.fill(&self.0.site, changed.clone(), base)
+            }
+            Edit::Truncate(_) => unsaved.overwritten.remove(changed.clone()),
+            _ => {}
+        }
+        unsaved.overwrites |= Change::by(edit, base.size) == Change::Rewritten;
+        unsaved.by_real_name |= handle.by_real_name;
+        unsaved.is_mapped |= source == Source::Mapping;
+        unsaved.programs.insert(handle.writer());
+        if source == Source::Mapping {
+            unsaved.programs.extend(self.mappers_of(&handle.file).iter().map(|mapper| mapper.opener()));
+        }
+        if !handle.has_written.swap(true, Ordering::Relaxed) {
+            self.0.writers.lock().began(handle.file.ino);
+        }
+        // A process that only appends has not seen what is before its own lines.
+        let blind = !handle.knows_content.load(Ordering::Relaxed) && !handle.access.truncate;
+        let is_by_opener = source != Source::Mapping && handle.writer().id == handle.opener().id;
+        state.progress.note(handle.id, change, is_by_opener);
+        state.progress.note_extent(handle.id, edit, is_by_opener);
+        unsaved.writers.insert(handle.id, handle.editor().filter(|_| !blind));
+        state.refused_close.take_if(|_| source != Source::Mapping);
+        if empties {
+            state.progress.note_fresh_start(handle.id);
+        }
+        match edit {
+            _ if source == Source::Mapping || changed.is_empty() => {}
+            Edit::Write { .. } | Edit::Append(_) if handle.bypasses_cache => state.pages.bypass(changed),
+            Edit::Grow(_) => state.pages.renew(&changed),
+            // The kernel makes this change to its pages too.
+            _ => {
+                state.pages.renew(&changed);
+                state.pages.twins = TwinsOf::new();
+            }
+        }
+        state.pages.changes += u64::from(appends);
+        if state.pages.needs_refresh {
+            self.refresh(&handle.file);
+        }
+        Ok(())
+    }
+
+    /// `fallocate`. It checks that there is room now, but reserves none: what bytes will take up is
+    /// known only once they are compressed.
+    pub async fn allocate(
+        &self,
+        caller: Caller,
+        id: HandleId,
+        range: Range<u64>,
+        zero: bool,
+        keep_size: bool,
+    ) -> Result<()> {
+        let file = &self.0.handles.get(id)?.file;
+        let size = self.metadata(file.ino).await?.size;
+        if range.end > MAX_FILE_BYTES {
+            return Err(Errno::FBIG);
+        }
+        if !zero
+            && range.end > size
+            && let Err(error) =
+                self.0.site.admit(caller.uid, range.end - size.max(range.start)).await.map_err(Cause::errno)
+        {
+            file.state.lock().await.progress.note_no_room(id, error);
+            return Err(error);
+        }
+        let end = if keep_size { range.end.min(size) } else { range.end };
+        let edit = match zero {
+            true if range.start < end => Edit::Zero(range.start..end),
+            false if end > size => Edit::Grow(end),
+            _ => return Ok(()),
+        };
+        self.write_as(caller, id);
+        self.edit(id, edit, caller.uid != 0).await
+    }
+}

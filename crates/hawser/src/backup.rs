@@ -1,0 +1,243 @@
+//! `hawser backup`.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail, ensure};
+use hawser_backup::{Directory, Key, Summary, Vault, Watcher};
+use hawser_node::{BackupSource, Rebuild};
+
+use crate::args::{BadUsage, Own, Port, Running, address};
+use crate::ask::{find, names_of};
+use crate::bundle::outside_the_tree;
+use crate::escape::{plain, progress, say, stdout};
+use crate::print::{self, count, size};
+use crate::run::{dialable, keep_files_private, suggest_serving};
+
+const PROGRESS_EVERY: Duration = Duration::from_millis(200);
+const REPAIR: &str = "at the site, `hawser backup create --repair` adds a sound backup";
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Add a backup of a running site, as it is at this moment
+    ///
+    /// Only what has changed is stored, and it is read back. If it is interrupted, run it again.
+    /// A backup holds every file, the history, and the site's keys.
+    Create {
+        #[command(flatten)]
+        place: Place,
+        #[command(flatten)]
+        node: Running,
+        // Gains a sound backup in a place with damage. Off because it reads all that is there. Turn it on after
+        // `verify` has failed. See journal/backups.md.
+        /// Read all that is shared with earlier backups, and store again what is damaged
+        #[arg(long)]
+        repair: bool,
+    },
+    /// List the backups
+    List {
+        #[command(flatten)]
+        place: Place,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Read a backup through, and name all damage. It needs no node
+    Verify(Which),
+    /// Write a backup's files into a plain directory. It needs no node
+    Restore {
+        #[command(flatten)]
+        which: Which,
+        /// Only this file or directory, from the root of the tree
+        path: Option<PathBuf>,
+        /// A new or empty directory
+        #[arg(long, value_name = "DIR")]
+        to: PathBuf,
+    },
+    /// Make the first node of a site that has lost all of its own
+    Rebuild {
+        #[command(flatten)]
+        which: Which,
+        #[command(flatten)]
+        node: Own,
+        /// Its port, if not that of the node which was backed up
+        #[arg(long, value_name = "HOST:PORT", value_parser = address)]
+        listen: Option<String>,
+        /// Where other nodes reach that port, if not at the --listen address
+        #[arg(long, value_name = "HOST:PORT", value_parser = address, requires = "listen")]
+        advertise: Option<String>,
+        /// Go ahead: the site's nodes are lost
+        #[arg(long)]
+        yes: bool,
+    },
+    /// Make a key for --key. Without it, nothing can be read from the backups that it has encrypted
+    NewKey {
+        /// A new file
+        file: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Place {
+    /// A directory, or a bucket as http[s]://HOST[:PORT]/BUCKET
+    dest: PathBuf,
+    /// The backups are encrypted, with the age identity in this file
+    #[arg(long, value_name = "FILE", env = "HAWSER_BACKUP_KEY")]
+    key: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Which {
+    #[command(flatten)]
+    place: Place,
+    /// Which backup, from `hawser backup list`, if not the newest
+    #[arg(long)]
+    number: Option<u64>,
+}
+
+impl Place {
+    fn open(&self, may_make: bool) -> Result<Vault> {
+        let key = self.key.as_deref().map(Key::read).transpose()?;
+        let open = if may_make { Vault::open_or_make } else { Vault::open };
+        let url = self.dest.to_str().filter(|it| it.contains("://"));
+        let bucket =
+            url.map(hawser_bucket::S3::from_env).transpose().map_err(|error| BadUsage(error.to_string()))?;
+        Ok(match bucket {
+            Some(bucket) => open(Arc::new(bucket), key),
+            None if may_make => open(
+                Arc::new(Directory::for_writing(outside_the_tree(vec![self.dest.clone()])?.remove(0))?),
+                key,
+            ),
+            None => open(Arc::new(Directory(self.dest.clone())), key),
+        }?)
+    }
+}
+
+pub(crate) fn run(command: Command) -> Result<()> {
+    let screen = &mut Screen { bytes: 0, shown_at: Instant::now(), complaints: 0 };
+    match command {
+        Command::Create { place, node, repair } => create(&place, node, repair, screen),
+        Command::List { place, json } => list(&place.open(false)?, json),
+        Command::Verify(Which { place, number }) => {
+            let vault = place.open(false)?;
+            let backup = vault.backup(number)?;
+            screen.show(|screen| backup.verify(screen))?;
+            let summary = backup.summary();
+            ensure!(screen.complaints == 0, "backup {} is damaged\nhint: {REPAIR}", summary.number);
+            ensure!(
+                summary.lacking == 0,
+                "it lacks {} that the site could not read",
+                count(summary.lacking, "file")
+            );
+            Ok(writeln!(stdout(), "Sound: {}.", describe(&summary))?)
+        }
+        Command::Restore { which: Which { place, number }, path, to } => {
+            let (vault, path) = (place.open(false)?, path.unwrap_or_default());
+            let (backup, only) = (vault.backup(number)?, names_of(&path, &path)?);
+            let made = screen.show(|screen| backup.extract(&only, &to, screen))?;
+            say!("Restored {} from {}.", count(made, "item"), describe(&backup.summary()));
+            ensure!(screen.complaints == 0, "not all is there as it was; see above");
+            Ok(())
+        }
+        Command::Rebuild { which: Which { place, number }, node, listen, advertise, yes } => {
+            let vault = place.open(false)?;
+            let backup = vault.backup(number)?;
+            let (plan, summary) = (Rebuild::plan(&backup)?, backup.summary());
+            say!("This is {}.", describe(&summary));
+            say!(
+                "Once a node from it reaches the fleet, all nodes that {} has had until now are shut out.",
+                summary.site
+            );
+            ensure!(yes, "nothing has been done\nhint: if those nodes are lost, run this again with --yes");
+            keep_files_private(&node.data)?;
+            let addresses = listen.map(|listen| dialable(Port { listen, advertise }));
+            screen.show(|screen| plan.carry_out(&backup, &node.data, addresses, screen))?;
+            suggest_serving(&node.data);
+            ensure!(
+                screen.complaints == 0,
+                "the node can be served, but must get the files above from another site"
+            );
+            Ok(())
+        }
+        Command::NewKey { file } => {
+            Key::generate(&file)?;
+            say!("Keep a copy of {} away from this machine.", file.display());
+            Ok(())
+        }
+    }
+}
+
+fn create(place: &Place, node: Running, repair: bool, screen: &mut Screen) -> Result<()> {
+    let (mut source, vault) = (BackupSource::open(&find(node)?)?, place.open(true)?);
+    let (made, stored) =
+        screen.show(|screen| vault.back_up(&mut source, repair, screen)).map_err(|error| match error {
+            hawser_backup::Error::Damaged(..) => anyhow!("{error}\nhint: {REPAIR}"),
+            other => other.into(),
+        })?;
+    writeln!(stdout(), "Made {}. It has added {}.", describe(&made), size(stored))?;
+    if made.number == 1 && place.key.is_none() {
+        say!("It is not encrypted, and holds every file and the site's keys. Guard it like the server.");
+    }
+    if made.lacking > 0 {
+        bail!("it lacks {}\nhint: run `hawser verify`, and then this again", count(made.lacking, "file"));
+    }
+    Ok(())
+}
+
+fn list(vault: &Vault, json: bool) -> Result<()> {
+    let (mut listed, mut failure) = (Vec::new(), Ok(()));
+    for number in vault.numbers()? {
+        match vault.summary(number) {
+            Ok(Summary { number, made, site, items, bytes, lacking }) if json => listed.push(serde_json::json!({
+                "number": number, "time": made.to_string(), "site": site, "items": items, "bytes": bytes, "lacking": lacking
+            })),
+            Ok(summary) => writeln!(stdout(), "{}", describe(&summary))?,
+            Err(error) => failure = failure.and(Err(error)),
+        }
+    }
+    if json {
+        writeln!(stdout(), "{}", serde_json::to_string_pretty(&listed)?)?;
+    }
+    Ok(failure?)
+}
+
+fn describe(Summary { number, made, site, items, bytes, .. }: &Summary) -> String {
+    format!(
+        "backup {number} of {site}, as of {}, with {} and {}",
+        print::time(&made.to_string()),
+        count(*items, "item"),
+        size(*bytes)
+    )
+}
+
+struct Screen {
+    bytes: u64,
+    shown_at: Instant,
+    complaints: u64,
+}
+
+impl Screen {
+    fn show<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let outcome = work(self);
+        progress("");
+        outcome
+    }
+}
+
+impl Watcher for Screen {
+    fn advance(&mut self, bytes: u64) {
+        self.bytes = self.bytes.saturating_add(bytes);
+        if self.shown_at.elapsed() > PROGRESS_EVERY {
+            self.shown_at = Instant::now();
+            progress(&format!("{} so far", size(self.bytes)));
+        }
+    }
+
+    fn complain(&mut self, what: &str, why: &str) {
+        self.complaints += 1;
+        progress("");
+        say!("{}: {}", plain(what), plain(why));
+    }
+}

@@ -1,0 +1,146 @@
+//! Brings over what has changed in a directory since the last pass, while people work both there and in the tree.
+//!
+//! Invariant: a pass changes only what the source has changed since it was [remembered](memory), and removes or replaces
+//! only bytes that came from the source. So a drawing that was saved in both places ends as two files.
+//!
+//! The tree is changed first, and the memory after it. A pass that was interrupted finds its work done, and remembers it.
+
+mod memory;
+mod merge;
+mod steps;
+mod walk;
+
+use std::collections::HashSet;
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+
+use hawser_model::{Attrs, Name};
+use hawser_site::Site;
+use hawser_tree::Ino;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use self::memory::Memory;
+use self::steps::Step;
+use crate::report::{Extent, Finding, Ledger};
+use crate::{Error, Progress};
+
+/// What to mirror, and where to. Each such pair has a memory of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mirror {
+    /// A directory on this machine.
+    pub source: PathBuf,
+    /// The directory of the tree that stands for it.
+    pub to: Vec<Name>,
+    /// What to do.
+    pub mode: Mode,
+}
+
+/// What a pass does with the changes that it finds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    /// Brings them over.
+    Apply,
+    /// Lists them.
+    DryRun,
+    /// Lists them, reads every byte on both sides, and also lists what was done in the tree.
+    Compare,
+}
+
+/// What a pass has done, or would do, besides adding things.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mirrored {
+    /// Things with new bytes, attributes or times.
+    pub changed: u64,
+    /// Things with a new name or directory.
+    pub moved: u64,
+    /// Things that are gone.
+    pub removed: u64,
+    /// Things that both sides have changed, and of which both versions are kept.
+    pub conflicts: u64,
+}
+
+/// From the thread of a pass to its caller.
+enum Message {
+    Progress(Progress),
+    WhatIsBeingWritten(oneshot::Sender<HashSet<Ino>>),
+}
+
+/// One pass's way into the tree.
+struct Pass {
+    site: Site,
+    mirror: Mirror,
+    /// Of the directories that are made above the destination. Their owner makes all changes.
+    above: Attrs,
+    memory: Memory,
+    ledger: Ledger,
+    queue: Vec<Step>,
+    /// The things that it has found under other names, and so never removes.
+    moved: HashSet<u64>,
+    /// In a dry run: what would have been removed or moved from its place by now.
+    gone: HashSet<Ino>,
+    caller: mpsc::Sender<Message>,
+}
+
+/// Makes one pass as `owner`, with its memory in the node's `data`. Files that are `being_written` are left for the next.
+/// Dropping the future stops it.
+pub async fn mirror<F: Future<Output = HashSet<Ino>>>(
+    site: &Site,
+    mirror: Mirror,
+    data: PathBuf,
+    owner: (u32, u32),
+    being_written: impl Fn() -> F,
+    progress: &watch::Sender<Progress>,
+) -> Result<(), Error> {
+    site.fresh().await;
+    let (own_site, (caller, mut messages)) = (site.clone(), mpsc::channel(1));
+    let pass = tokio::task::spawn_blocking(move || {
+        let source = walk::Source::open(&mirror.source, &data)?;
+        let (memory, above) = (Memory::open(&data, &mirror)?, Attrs::new(0o755, owner.0, owner.1));
+        let (ledger, queue, moved, gone) = Default::default();
+        let mut pass = Pass { site: own_site, mirror, above, memory, ledger, queue, moved, gone, caller };
+        let outcome = walk::walk(&source, &mut pass).and(pass.memory.sync());
+        let _ = pass.caller.blocking_send(Message::Progress(pass.ledger.close()));
+        outcome
+    });
+    while let Some(message) = messages.recv().await {
+        match message {
+            Message::Progress(news) => drop(progress.send_replace(news)),
+            Message::WhatIsBeingWritten(answer) => drop(answer.send(being_written().await)),
+        }
+    }
+    // Until then a mount may still show a directory that the pass has removed.
+    site.settle().await;
+    pass.await.expect("a pass does not panic")
+}
+
+impl Pass {
+    fn applies(&self) -> bool {
+        self.mirror.mode == Mode::Apply
+    }
+
+    /// Fails once nobody waits for the pass.
+    fn show_progress(&self) -> Result<(), Error> {
+        let _ = self.caller.try_send(Message::Progress(self.ledger.counts.clone()));
+        if self.caller.is_closed() { Err(Error::Abandoned) } else { Ok(()) }
+    }
+
+    fn note(&mut self, path: &Path, finding: Finding) {
+        self.ledger.note(path.as_os_str().as_encoded_bytes().to_vec(), finding);
+    }
+
+    /// Trouble with one thing of the source stops nothing else.
+    fn excuse(&mut self, path: &Path, outcome: Result<(), Error>) -> Result<(), Error> {
+        match outcome {
+            Err(Error::Source(error)) => self.leave_out(path, error),
+            Err(Error::Refused(error)) => self.leave_out(path, error),
+            other => other?,
+        }
+        Ok(())
+    }
+
+    /// The memory stays as it is, so the next pass tries again.
+    fn leave_out(&mut self, path: &Path, reason: impl Display) {
+        self.note(path, Finding::Short(Extent::Whole, reason.to_string()));
+    }
+}

@@ -1,0 +1,263 @@
+//! Reads the source from the top down, and says which remembered thing each of its things is.
+//!
+//! Invariant: a name that is still there is still the same thing, whatever its inode. So a save by replacement is an edit,
+//! and a move goes only from a name that is now vacant to one that was. What is neither is removed, after all else.
+
+use std::collections::{HashMap, HashSet};
+use std::ffi::{OsStr, OsString};
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use hawser_model::{Body, Content, ContentId, Name, NameRules, Time};
+use hawser_tree::Companion;
+
+use super::memory::{SourceInode, TOP, Thing};
+use super::{Mode, Pass};
+use crate::directory::{self, Bounds, Steady};
+use crate::handle::Handle;
+use crate::packer::{self, Found, LOG_MAGIC, MAX_PATH_BYTES};
+use crate::report::{Extent, Finding};
+use crate::{Error, attributes};
+
+/// The coarsest step of any file system's times.
+const TIME_STEP: Duration = Duration::from_secs(2);
+
+/// Stands for bytes that have not been read.
+const UNREAD: ContentId = ContentId([0; 32]);
+
+const OPEN_DATABASE: &str =
+    "it is part of a database that is in use; close that at the source, or open and close it once";
+
+pub(super) struct Source {
+    top: Handle,
+    bounds: Bounds,
+}
+
+struct Walk<'a> {
+    source: &'a Source,
+    pass: &'a mut Pass,
+    rules: NameRules,
+    unlisted: Vec<(PathBuf, Thing)>,
+    /// What is no longer at its path.
+    missing: HashMap<u64, PathBuf>,
+    /// Those of the directory that is being read, by their names as the tree compares them.
+    missing_here: HashMap<Vec<u8>, Thing>,
+    /// Directories whose times are set at the end.
+    undated: Vec<(PathBuf, u64, Time)>,
+}
+
+impl Source {
+    pub fn open(path: &Path, data: &Path) -> io::Result<Self> {
+        directory::open(path, data).map(|(top, bounds)| Self { top, bounds })
+    }
+
+    /// Follows no link.
+    fn reach(&self, path: &Path) -> io::Result<Handle> {
+        path.iter().try_fold(self.top.child(OsStr::new("."))?, |dir, name| dir.child(name))
+    }
+}
+
+pub(super) fn walk(source: &Source, pass: &mut Pass) -> Result<(), Error> {
+    let (unlisted, missing, missing_here, undated) = Default::default();
+    let rules = pass.site.view().tree().genesis().names;
+    let mut walk = Walk { source, pass, rules, unlisted, missing, missing_here, undated };
+    let (path, known) = (Path::new(""), walk.pass.memory.get(TOP)?);
+    let top = Thing { id: TOP, ..walk.describe(path, None, &source.top)? };
+    if known.as_ref().is_some_and(|it| identity(it) != identity(&top))
+        && !walk.pass.memory.within(TOP)?.is_empty()
+        && walk.remnants(TOP, &source.top)?.next().is_none()
+    {
+        return Err(Error::OtherSource);
+    }
+    walk.enter(path, top, known)?;
+    while let Some((path, directory)) = walk.unlisted.pop() {
+        let outcome = walk.list(&path, &directory);
+        walk.pass.excuse(&path, outcome)?;
+    }
+    walk.pass.flush()?;
+    for (id, path) in walk.missing {
+        walk.pass.remove(&path, id)?;
+    }
+    walk.pass.flush()?;
+    walk.undated.into_iter().try_for_each(|(path, id, time)| walk.pass.date(&path, id, time))?;
+    walk.pass.flush()
+}
+
+impl Walk<'_> {
+    fn list(&mut self, path: &Path, directory: &Thing) -> Result<(), Error> {
+        if self.pass.applies() && self.pass.memory.get(directory.id)?.is_none() {
+            self.pass.flush()?;
+            if self.pass.memory.get(directory.id)?.is_none() {
+                return Ok(());
+            }
+        }
+        let handle = self.source.reach(path)?;
+        let again = self.describe(path, None, &handle)?;
+        if (again.inode.number, &again.attrs) != (directory.inode.number, &directory.attrs) {
+            return Err(io::Error::other("it changed while it was read").into());
+        }
+        let names: HashSet<OsString> = directory::names(&handle)?;
+        let in_use = open_databases(&handle, &names);
+        self.missing_here.clear();
+        for known in self.pass.memory.within(directory.id)? {
+            if let Some(name) = os_name(&known).filter(|name| !names.contains(*name)) {
+                self.missing.insert(known.id, path.join(name));
+                self.missing_here.insert(self.key(name.as_bytes()), known);
+            }
+        }
+        for (count, name) in names.iter().enumerate() {
+            let path = path.join(name);
+            let outcome = match in_use.contains(name) {
+                true => Err(io::Error::other(OPEN_DATABASE).into()),
+                false => self.visit(&path, directory.id, &handle, name),
+            };
+            self.pass.excuse(&path, outcome)?;
+            if count % 256 == 0 {
+                self.pass.show_progress()?;
+            }
+        }
+        if self.pass.mirror.mode == Mode::Compare {
+            self.pass.list_surplus(path, directory, &names)?;
+        }
+        Ok(())
+    }
+
+    fn visit(&mut self, path: &Path, parent: u64, directory: &Handle, name: &OsStr) -> Result<(), Error> {
+        let handle = directory.child(name)?;
+        self.source.bounds.check(&handle).map_err(io::Error::other)?;
+        let name = Name::new(name.as_bytes()).map_err(io::Error::other)?;
+        let mut known = self.pass.memory.named(parent, &name)?;
+        let mut thing = self.describe(path, Some((parent, name)), &handle)?;
+        if let Some(other) = known.take_if(|known| !may_go_on_as(known, &thing)) {
+            self.pass.remove(path, other.id)?;
+            self.pass.flush()?;
+            if self.pass.memory.get(other.id)?.is_some() && self.pass.applies() {
+                return Err(io::Error::other("what had its name could not be removed").into());
+            }
+        } else if known.is_none() {
+            known = self.former_self(&thing, &handle)?.or_else(|| self.other_spelling(&thing));
+            if let Some(known) = &mut known {
+                self.pass.moved.insert(known.id);
+                self.pass.follow_move(path, known, &thing)?;
+            }
+        }
+        thing.id = known.as_ref().map_or_else(|| self.pass.memory.new_id(), |known| known.id);
+        if thing.body.is_directory() {
+            self.enter(path, thing, known)
+        } else {
+            self.pass.merge_file(path, thing, known, &handle)
+        }
+    }
+
+    fn enter(&mut self, path: &Path, thing: Thing, known: Option<Thing>) -> Result<(), Error> {
+        // Its time is remembered only once it has been set.
+        let mtime = known.as_ref().map_or(Time::from_parts(0, 1), |it| it.mtime);
+        let undated = (mtime != thing.mtime).then(|| (path.to_owned(), thing.id, thing.mtime));
+        let thing = self.pass.merge_directory(path, Thing { mtime, ..thing }, known)?;
+        self.undated.extend(undated);
+        self.unlisted.push((path.to_owned(), thing));
+        Ok(())
+    }
+
+    fn describe(&mut self, path: &Path, place: Option<(u64, Name)>, handle: &Handle) -> io::Result<Thing> {
+        if path.as_os_str().len() > MAX_PATH_BYTES {
+            return Err(io::Error::other(format!("its path is longer than {MAX_PATH_BYTES} bytes")));
+        }
+        let (Found { mtime, mut attrs, .. }, stat) = (directory::describe(path, handle)?, &handle.stat);
+        let body = directory::body(handle)?.unwrap_or(Body::File(Content { id: UNREAD, size: stat.len() }));
+        let losses = attributes::adapt(&mut attrs, &body).map_err(io::Error::other)?;
+        packer::check_size(&body, &attrs).map_err(io::Error::other)?;
+        if !losses.is_empty() {
+            self.pass.note(path, Finding::Short(Extent::Part, losses.join("; ")));
+        }
+        let changed = Time::from_parts(stat.ctime(), stat.ctime_nsec() as u32);
+        let changed = (changed < Time::from(SystemTime::now() - TIME_STEP)).then_some(changed);
+        let inode = SourceInode { number: stat.ino(), born: stat.created().ok().map(Time::from), changed };
+        Ok(Thing { id: TOP, place, inode, body, mtime, attrs, twin: None })
+    }
+
+    /// What `thing` was remembered as, if it has been moved. Inode numbers are used again, so they alone prove nothing.
+    fn former_self(&self, thing: &Thing, handle: &Handle) -> Result<Option<Thing>, Error> {
+        let memory = &self.pass.memory;
+        // Of two hard links, only one can be what has moved.
+        let may_be_it =
+            |known: &Thing| known.body.kind() == thing.body.kind() && !self.pass.moved.contains(&known.id);
+        let Some(known) = memory.numbered(thing.inode.number)?.filter(may_be_it) else { return Ok(None) };
+        let is_same = match (thing.inode.born, &thing.body) {
+            (Some(born), _) => known.inode.born == Some(born),
+            (None, Body::Directory) => self.remnants(known.id, handle)?.any(|is_untouched| is_untouched),
+            (None, _) => known.mtime == thing.mtime,
+        };
+        let path = PathBuf::from_iter(memory.ancestry(&known)?.iter().rev().filter_map(os_name));
+        let is_gone =
+            |error: io::Error| matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory);
+        let is_vacant = self.missing.contains_key(&known.id) || self.source.reach(&path).is_err_and(is_gone);
+        let is_above = memory.ancestry(thing)?[1..].iter().any(|above| above.id == known.id);
+        Ok((is_same && is_vacant && !is_above).then_some(known))
+    }
+
+    /// What `thing` has replaced, if the tree takes their names for the same. Some programs save `Hull.dwg` as `HULL.DWG`.
+    fn other_spelling(&mut self, thing: &Thing) -> Option<Thing> {
+        let key = self.key(os_name(thing)?.as_bytes());
+        self.missing_here
+            .remove(&key)
+            .filter(|it| may_go_on_as(it, thing) && !self.pass.moved.contains(&it.id))
+    }
+
+    fn key(&self, name: &[u8]) -> Vec<u8> {
+        self.rules.key(name).into_owned()
+    }
+
+    /// For each name of the remembered directory `id` that `handle` has too, whether it has the same number and time.
+    fn remnants<'h>(
+        &self,
+        id: u64,
+        handle: &'h Handle,
+    ) -> Result<impl Iterator<Item = bool> + use<'h>, Error> {
+        Ok(self.pass.memory.within(id)?.into_iter().filter_map(|known| {
+            let stat = handle.child(os_name(&known)?).ok()?.stat;
+            Some((stat.ino(), stat.mtime()) == (known.inode.number, known.mtime.parts().0))
+        }))
+    }
+}
+
+/// The tops of two file systems often have the same number.
+fn identity(thing: &Thing) -> (u64, Option<Time>) {
+    (thing.inode.number, thing.inode.born)
+}
+
+/// Another directory with other rights must not get what people have put into the tree's.
+fn may_go_on_as(known: &Thing, thing: &Thing) -> bool {
+    match (&known.body, &thing.body) {
+        (Body::Directory, Body::Directory) => {
+            identity(known) == identity(thing) || known.attrs.same_access(&thing.attrs)
+        }
+        (Body::File(_), Body::File(_)) => true,
+        (was, is) => was == is,
+    }
+}
+
+pub(super) fn os_name(thing: &Thing) -> Option<&OsStr> {
+    thing.place.as_ref().map(|(_, name)| OsStr::from_bytes(name.as_bytes()))
+}
+
+/// The databases that have a log, and all their companions. Copied at different moments, they would not fit together.
+fn open_databases(directory: &Handle, names: &HashSet<OsString>) -> HashSet<OsString> {
+    let database_of = |name: &OsString| {
+        Some(OsStr::from_bytes(Companion::of(&Name::new(name.as_bytes()).ok()?)?.1.as_bytes()).to_owned())
+    };
+    let is_log = |name: &OsString| {
+        let mut start = [0; 4];
+        let log = directory.child(name).ok().filter(|it| it.stat.is_file());
+        log.is_some_and(|log| Steady::open(&log).and_then(|mut it| it.read_exact(&mut start)).is_ok())
+            && LOG_MAGIC.contains(&start)
+    };
+    let mut in_use: HashSet<_> =
+        names.iter().filter_map(|it| database_of(it).filter(|_| is_log(it))).collect();
+    let companions = names.iter().filter(|it| database_of(it).is_some_and(|it| in_use.contains(&it)));
+    in_use.extend(Vec::from_iter(companions.cloned()));
+    in_use
+}

@@ -1,0 +1,95 @@
+//! Releases, and the levels by which two of them work together.
+//!
+//! **Nobody stores or logs what a level adds until the primary has committed that level**, which it does only once every site
+//! has said that all its nodes know it. So with a fleet at level 2, a release that knows 2 and 3 writes just what its
+//! predecessor would, and either can be started on the other's data. See `docs/formats.md`.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// Stands for a set of rows, operations and messages. Each has all that the one before has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Level(pub u32);
+
+impl Level {
+    /// Adds the administrator's [rules](crate::Rule), and the ledger of each site's link.
+    pub const RULES: Self = Self(3);
+
+    /// Adds [`crate::FleetChange::Revoke`], and what tells a revoked site's own nodes from their thief.
+    pub const ENDORSEMENTS: Self = Self(3);
+    /// Adds the [note](crate::MEMBER_XATTR) by which folders of different owners merge.
+    pub const GROUP_FOLDERS: Self = Self(3);
+    /// Adds the call by which an append goes to a site's own side of a conflict.
+    pub const OWN_SIDES: Self = Self(3);
+}
+
+/// What a program, or a whole site, can work with. It is in every greeting, so it never gains a field.
+///
+/// The lesser of two is the older.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Release {
+    /// The last level that it knows.
+    pub highest: Level,
+    /// The first that it can keep to.
+    pub lowest: Level,
+    /// As `hawser --version` prints it.
+    pub version: [u16; 3],
+}
+
+impl Release {
+    /// This program. Those before level 2 cannot negotiate.
+    pub const THIS: Self = Self {
+        highest: Level(3),
+        lowest: Level(2),
+        version: [
+            number(env!("CARGO_PKG_VERSION_MAJOR")),
+            number(env!("CARGO_PKG_VERSION_MINOR")),
+            number(env!("CARGO_PKG_VERSION_PATCH")),
+        ],
+    };
+
+    /// The same, in a fleet that has reached `level`.
+    pub fn at(self, level: Level) -> Self {
+        Self { lowest: self.lowest.max(level), ..self }
+    }
+
+    /// The level of the messages between the two, if they can work together.
+    pub fn agree(self, other: Self) -> Option<Level> {
+        Some(self.highest.min(other.highest)).filter(|level| *level >= self.lowest.max(other.lowest))
+    }
+}
+
+const fn number(digits: &str) -> u16 {
+    match u16::from_str_radix(digits, 10) {
+        Ok(number) => number,
+        Err(_) => panic!("a version's numbers have 16 bits"),
+    }
+}
+
+impl fmt::Display for Release {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [major, minor, patch] = self.version;
+        write!(f, "{major}.{minor}.{patch}")
+    }
+}
+
+impl fmt::Display for Level {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "level {}", self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn releases_agree_on_the_highest_level_that_both_may_use() {
+        let release =
+            |lowest, highest| Release { lowest: Level(lowest), highest: Level(highest), ..Release::THIS };
+        let (old, new, later) = (release(2, 2), release(2, 3), release(3, 4));
+        assert_eq!([old.agree(new), new.agree(old), new.agree(later)], [2, 2, 3].map(|it| Some(Level(it))));
+        assert_eq!([old.agree(later), old.agree(new.at(Level(3))), new.at(Level(3)).agree(old)], [None; 3]);
+    }
+}

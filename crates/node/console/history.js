@@ -1,0 +1,73 @@
+// What a path used to hold, and the ways to bring that back.
+
+import { action } from "./actions.js";
+import { trail } from "./files.js";
+import { finished, restored } from "./jobs.js";
+import { api, badge, bytes, card, count, el, faint, table, when, who } from "./parts.js";
+
+const STEPS_SHOWN = 200;
+
+// What was last asked, and what the node would do for it.
+let preview = null;
+addEventListener("hashchange", () => (preview = null));
+
+export async function history({ path, jobs }) {
+  const past = await api(`history/${path.join("/")}`);
+  const restore = (target, version, question) => action(`restore ${target.join("/")} ${version}`, "Restore", question,
+    async () => restored(await api(`restore/${target.join("/")}`, { version })));
+  const more = !past.complete && faint("There may be more than are listed.");
+  const versions = past.versions.map((version) => [
+    when(version.saved.time),
+    who(version.saved),
+    [
+      badge({ current: "good", incoming: "in", deleted: "bad" }[version.state] ?? "faint", version.state),
+      version.deleted && faint(`by ${who(version.deleted)} `),
+      version.kept && faint(`kept ${when(version.kept.time)} by ${who(version.kept)} `),
+      !version.here && version.state !== "incoming" && faint("not on this node"),
+    ],
+    bytes(version.size),
+    ["old", "deleted"].includes(version.state) && restore(path, version.id, `Save this as the newest version of ${past.path}?`),
+  ]);
+  const deleted = past.deleted.map(({ name, kind, deleted }) => [
+    el("span", { class: kind }, name, kind === "directory" && "/"),
+    when(deleted.time),
+    who(deleted),
+    restore([...path, encodeURIComponent(name)], null),
+  ]);
+  return [
+    trail(path, ": history"),
+    versions.length > 0 && card("Versions", table(["Saved", "By", "State", ">Size", ">"], versions), more),
+    deleted.length > 0 && card("Deleted", table(["Name", "When", "By", ">"], deleted), more),
+    !versions.length && !deleted.length && card(null, faint("The history has no deleted name here.")),
+    goBack(path, past.path),
+    finished(jobs, "restore"),
+  ];
+}
+
+function goBack(path, name) {
+  const address = `go-back/${path.join("/")}`;
+  const field = (label, attributes) => el("input", { "aria-label": label, placeholder: label, ...attributes });
+  const fields = [field("Time", { type: "datetime-local", step: 1 }), field("Only this user's changes"), field("Only this site's")];
+  async function look() {
+    const [time, by, site] = fields.map((it) => it.value.trim() || undefined);
+    if (!time) throw new Error("Give a date and a time.");
+    const wish = { at: Math.floor(new Date(time) / 1000), by, site };
+    preview = null;
+    preview = { wish, ...(await api(address, wish)) };
+    return "";
+  }
+  const { wish, at, to_bring_back, to_change, to_remove, steps, outcome } = preview ?? {};
+  async function go() {
+    preview = null;
+    return restored(await api(address, { ...wish, confirmed: true }));
+  }
+  return card(["Go back to a time ", faint(`(${Intl.DateTimeFormat().resolvedOptions().timeZone})`)],
+    el("p", {}, fields, action("preview", "Show what would change", null, look)),
+    wish && [
+      el("p", {}, `Back to ${when(at)}: ${count(to_bring_back)} to bring back, ${count(to_change)} to change, ${count(to_remove)} to remove. `,
+        steps.length > 0 && action(`go back ${JSON.stringify(wish)}`, "Go back", `Put ${name} back as it was at ${when(at)}?`, go)),
+      steps.slice(0, STEPS_SHOWN).map((step) => el("div", {}, step)),
+      steps.length > STEPS_SHOWN && faint("and more"),
+      outcome.excuses.slice(0, STEPS_SHOWN).map((excuse) => el("div", { class: "bad" }, excuse)),
+    ]);
+}

@@ -1,0 +1,100 @@
+//! The node's part in `.hawser` on the mount: old versions' bytes, and the text of `status.txt`.
+//!
+//! That text is for people who have only the share. Like the command line, it names only what its reader could find by listing.
+
+use std::sync::Weak;
+
+use hawser_content::Pin;
+use hawser_fs::{Errand, Steward};
+use hawser_model::{Content, Name};
+use hawser_tree::{Ino, View};
+use tokio::sync::watch;
+use tokio::task::block_in_place;
+
+use crate::access::Caller;
+use crate::serve::Node;
+use crate::status::spell;
+use crate::who::site_name;
+
+const LINES_A_SECTION: usize = 500;
+
+pub(crate) struct AnnexSteward(pub(crate) Weak<Node>);
+
+impl AnnexSteward {
+    /// On a task of its own, so that none of it runs on a thread that serves the mount.
+    fn run<T: Send + 'static, F>(&self, work: impl FnOnce(std::sync::Arc<Node>) -> F) -> Errand<T>
+    where
+        F: Future<Output = Result<T, String>> + Send + 'static,
+    {
+        let mut task = tokio::task::JoinSet::from_iter(self.0.upgrade().map(work));
+        Box::pin(async move { task.join_next().await.and_then(Result::ok).ok_or("the node is stopping")? })
+    }
+}
+
+impl Steward for AnnexSteward {
+    fn recall(&self, content: Content) -> Errand<Pin> {
+        self.run(|node| async move {
+            node.wan.recall(content, &watch::Sender::default()).await.map_err(|error| error.to_string())
+        })
+    }
+
+    fn status(&self, uid: u32, groups: Vec<u32>) -> Errand<String> {
+        self.run(|node| async move { node.status_text(&Caller { uid, groups }).await })
+    }
+}
+
+impl Node {
+    async fn status_text(&self, caller: &Caller) -> Result<String, String> {
+        let (conflicts, notices) = (self.conflicts(caller, &[]).await?, self.notices(caller, &[]).await?);
+        let (contact, unsaved) = (self.wan.contact().await.unwrap_or_default(), self.unsaved().await);
+        let rows = self.fresh().await?;
+        Ok(block_in_place(|| {
+            let (view, log) = (rows.tree(), rows.log());
+            let (site, primary) = (site_name(&view, view.site()), site_name(&view, view.primary()));
+            let mut lines = vec![match contact.connected.contains(&view.primary()) {
+                _ if view.is_primary() => format!("This is {site}, the primary site."),
+                true => format!("This is {site}. It has a link to {primary}, the primary site."),
+                false => format!("This is {site}. It has no link to {primary}, the primary site."),
+            }];
+
+            let mut waiting = log.unsent(if rows.may_give_way() { log.truncated().csn } else { log.csn() });
+            waiting.extend(unsaved.iter().filter_map(|ino| view.path(*ino)));
+            waiting.sort();
+            waiting.dedup();
+            let find = |path: &[Name]| {
+                let ino = caller.resolve(&view, path).ok()?;
+                caller.may_list(&view, view.locate(ino)?.dir).then(|| (spell(path), ino))
+            };
+            let is_own = |ino: Ino| unsaved.contains(&ino) || may_be_saved_by(&view, ino, caller.uid);
+            let (own, others): (Vec<_>, Vec<_>) =
+                waiting.iter().filter_map(|it| find(it)).partition(|it| is_own(it.1));
+            lines.extend(section(
+                "Not yet ashore: your saves, and files being saved",
+                own.into_iter().map(|it| it.0),
+            ));
+            lines.extend(section("Not yet ashore: other changes", others.into_iter().map(|it| it.0)));
+
+            let (own, others): (Vec<_>, Vec<_>) = conflicts.iter().partition(|it| it.uid == caller.uid);
+            let conflicts =
+                [own, others].concat().into_iter().map(|it| format!("{}: {}", it.path, it.summary));
+            lines.extend(section("Conflicts", conflicts));
+            let elsewhere = Vec::from_iter(notices.iter().filter(|it| it.site != site)).into_iter();
+            let elsewhere =
+                elsewhere.map(|it| format!("{}: {} at {}, since {}", it.path, it.user, it.site, it.since));
+            lines.extend(section("Open for editing at other sites", elsewhere));
+            lines.iter().map(|line| line.replace(char::is_control, "?") + "\r\n").collect()
+        }))
+    }
+}
+
+/// The log does not say yet whose a draft is.
+fn may_be_saved_by(view: &View, ino: Ino, uid: u32) -> bool {
+    let logged = view.stat(ino).ok().and_then(|item| view.find(&view.object(item.seen.object)?, item.seen));
+    logged.is_none_or(|it| it.version.by.uid == uid)
+}
+
+fn section(title: &str, items: impl ExactSizeIterator<Item = String>) -> impl Iterator<Item = String> {
+    let more = (items.len() > LINES_A_SECTION).then(|| format!("and {} more", items.len() - LINES_A_SECTION));
+    let heading = [String::new(), format!("{title} ({})", items.len())];
+    heading.into_iter().chain(items.take(LINES_A_SECTION).chain(more).map(|item| format!("  {item}")))
+}

@@ -1,0 +1,115 @@
+//! Both ends of the conversation of `hawser backup create`.
+//!
+//! The node only reads. The command line writes the backup, with its own rights, keys and memory, so a disk that hangs
+//! holds up nothing here.
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hawser_backup::{MAX_BLOBS_ASKED, Mark, Opening, Source};
+use hawser_content::{Blob, BlobId};
+use hawser_model::codec;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWriteExt;
+use tokio::net::UnixStream;
+use tokio::task::block_in_place;
+
+use super::answer::{ADMINISTRATORS_ONLY, text};
+use super::socket::read_request;
+use super::{ANOTHER_VERSION, Client, Request, Response, frame, serving};
+use crate::Error;
+use crate::access::Caller;
+use crate::serve::{Node, Starting};
+
+/// The store cannot free what a backup's moment still shows, so a caller that holds one may be silent only this long.
+const SILENCE_LIMIT: Duration = Duration::from_secs(900);
+
+#[derive(Serialize, Deserialize)]
+enum BackupQuestion {
+    Begin(Option<Mark>),
+    Rows,
+    Blobs(Vec<BlobId>),
+}
+
+/// A running node, as what a backup is made from.
+pub struct BackupSource(Client);
+
+impl BackupSource {
+    /// That in the data directory `dir`.
+    pub fn open(dir: &Path) -> Result<Self, Error> {
+        let mut client = Client::ask(dir, &Request::Backup)?;
+        client.next(None).map(|_| Self(client))
+    }
+
+    fn ask<T: DeserializeOwned>(&mut self, question: &BackupQuestion) -> hawser_backup::Result<T> {
+        self.0.go_on(question).map_err(|error| hawser_backup::Error::Refused(error.to_string()))
+    }
+}
+
+impl Source for BackupSource {
+    fn begin(&mut self, since: Option<&Mark>) -> hawser_backup::Result<Opening> {
+        self.ask(&BackupQuestion::Begin(since.cloned()))
+    }
+
+    fn rows(&mut self) -> hawser_backup::Result<Option<Vec<u8>>> {
+        self.ask(&BackupQuestion::Rows).map(|piece: Option<Bytes>| piece.map(Into::into))
+    }
+
+    fn blobs(&mut self, ids: &[BlobId]) -> hawser_backup::Result<Vec<Blob>> {
+        self.ask(&BackupQuestion::Blobs(ids.to_vec()))
+    }
+}
+
+pub(super) async fn converse(mut stream: UnixStream, caller: &Caller, node: &Starting) -> io::Result<()> {
+    let node = if caller.is_administrator() { serving(node) } else { Err(ADMINISTRATORS_ONLY.to_owned()) };
+    stream.write_all(&frame(&node.as_ref().map(|_| Response::Done))).await?;
+    let (Ok(node), mut pieces) = (node, None) else { return Ok(()) };
+    loop {
+        let limit = if pieces.is_some() { SILENCE_LIMIT } else { Duration::MAX };
+        let answer = match codec::decode(&tokio::time::timeout(limit, read_request(&mut stream)).await??) {
+            Ok(BackupQuestion::Begin(since)) => {
+                let rows = node.fresh().await.inspect(|rows| pieces = Some(rows.export()));
+                frame(&rows.map(|rows| block_in_place(|| node.open_backup(&rows, since))))
+            }
+            Ok(BackupQuestion::Rows) => {
+                let piece = block_in_place(|| pieces.as_mut()?.next());
+                pieces.take_if(|_| piece.is_none());
+                frame(&Ok::<_, String>(piece))
+            }
+            Ok(BackupQuestion::Blobs(ids)) => frame(&node.blobs_for_backup(&ids).await),
+            Err(error) => frame(&Err::<(), _>(format!("{ANOTHER_VERSION}: {error}"))),
+        };
+        tokio::time::timeout(limit, stream.write_all(&answer)).await??;
+    }
+}
+
+impl Node {
+    fn open_backup(&self, rows: &hawser_site::View, since: Option<Mark>) -> Opening {
+        Opening {
+            fleet: self.identity.genesis.fleet,
+            site: self.identity.credentials.site_name().clone(),
+            estate: self.estate(rows),
+            mark: Mark::of(rows),
+            is_unchanged: since.is_some_and(|mark| mark.holds(rows)),
+        }
+    }
+
+    async fn blobs_for_backup(&self, ids: &[BlobId]) -> Result<Vec<Blob>, String> {
+        let (store, mut found, mut lacking) = (self.site.content().without_waiting(), Vec::new(), Vec::new());
+        block_in_place(|| {
+            for id in ids.iter().take(MAX_BLOBS_ASKED) {
+                match store.get(*id) {
+                    Ok(blob) => found.push(blob),
+                    Err(error @ hawser_content::Error::BucketDown) => return Err(text(error)),
+                    Err(_) => lacking.push(*id),
+                }
+            }
+            Ok(())
+        })?;
+        found.extend(self.site.borrow(&lacking).await);
+        Ok(found)
+    }
+}

@@ -1,0 +1,179 @@
+//! The console's list of conflicts: a page of those that match a search, their two versions, and settling many at once.
+
+use std::collections::HashMap;
+
+use hawser_model::Content;
+use hawser_tree::{Conflict, Item, Resolution, View};
+use hawser_wan::Waiting;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::task::block_in_place;
+
+use crate::access::Caller;
+use crate::conflicts::{id, plan, report};
+use crate::serve::Node;
+use crate::status::spell;
+use crate::who::{Who, site_name};
+use crate::{ConflictReport, Deed};
+
+const PER_PAGE: usize = 100;
+const MAX_EXCUSES: usize = 100;
+
+const GONE: &str = "it has been settled, or has changed";
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct Search {
+    /// Words that must all be in its paths, its kind, or its authors' names and sites.
+    search: String,
+    /// How many matches come before the page.
+    skip: usize,
+    /// Whether to give the ids of all matches.
+    ids: bool,
+}
+
+#[derive(Serialize)]
+pub(super) struct Page {
+    total: usize,
+    first: Vec<Entry>,
+    ids: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Entry {
+    #[serde(flatten)]
+    conflict: ConflictReport,
+    original: Option<Version>,
+    copy: Option<Version>,
+}
+
+#[derive(Serialize)]
+struct Version {
+    saved: Deed,
+    /// Only a regular file has one.
+    size: Option<u64>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Side {
+    Original,
+    Copy,
+}
+
+#[derive(Default, Serialize)]
+pub(super) struct Settled {
+    settled: usize,
+    left_out: usize,
+    excuses: Vec<String>,
+}
+
+impl Side {
+    fn of(self, view: &View, conflict: &Conflict) -> Option<Item> {
+        match self {
+            Self::Original => view.lookup(conflict.dir, conflict.path.last()?).ok(),
+            Self::Copy => view.stat(conflict.ino).ok().filter(|_| conflict.copy_path.is_some()),
+        }
+    }
+
+    fn describe(self, view: &View, conflict: &Conflict, who: &mut Who) -> Option<Version> {
+        let item = self.of(view, conflict)?;
+        Some(Version {
+            saved: who.deed(view, view.saver_of(item.ino)?),
+            size: content_of(&item).map(|it| it.size),
+        })
+    }
+}
+
+fn content_of(item: &Item) -> Option<Content> {
+    if let hawser_model::Body::File(content) = item.body { Some(content) } else { None }
+}
+
+/// Case, and how an accent is encoded, do not matter to a search.
+fn folded(text: &str) -> String {
+    String::from_utf8_lossy(&hawser_model::NameRules::Windows.key(text.as_bytes())).into_owned()
+}
+
+fn words_of(view: &View, conflict: &Conflict, who: &mut Who) -> String {
+    let mut words =
+        vec![spell(&conflict.path), conflict.kind.as_str().to_owned(), site_name(view, conflict.site)];
+    words.extend(who.user(conflict.uid).into_iter().chain(conflict.wanted.as_deref().map(spell)));
+    if let Some(Version { saved, .. }) = Side::Original.describe(view, conflict, who) {
+        words.extend(saved.user.into_iter().chain([saved.site]));
+    }
+    folded(&words.join(" "))
+}
+
+/// An id is short, so one that two conflicts share names neither.
+fn by_id(view: &View) -> HashMap<String, Option<Conflict>> {
+    let mut all = HashMap::new();
+    for conflict in view.conflicts() {
+        all.entry(id(view, &conflict)).and_modify(|other| *other = None).or_insert(Some(conflict));
+    }
+    all
+}
+
+impl Node {
+    pub(super) async fn search_conflicts(
+        &self,
+        Search { search, skip, ids }: Search,
+    ) -> Result<Page, String> {
+        let rows = self.fresh().await?;
+        Ok(block_in_place(|| {
+            let (view, mut who, search) = (rows.tree(), Who::default(), folded(&search));
+            let mut found = view.conflicts();
+            if !search.is_empty() {
+                found.retain(|conflict| {
+                    let words = words_of(&view, conflict, &mut who);
+                    search.split_whitespace().all(|word| words.contains(word))
+                });
+            }
+            let entry = |conflict| Entry {
+                conflict: report(&Caller::ROOT, &view, conflict, &mut who),
+                original: Side::Original.describe(&view, conflict, &mut who),
+                copy: Side::Copy.describe(&view, conflict, &mut who),
+            };
+            Page {
+                total: found.len(),
+                first: found.iter().skip(skip).take(PER_PAGE).map(entry).collect(),
+                ids: found.iter().filter(|_| ids).map(|conflict| id(&view, conflict)).collect(),
+            }
+        }))
+    }
+
+    pub(super) async fn conflicting_content(&self, id: &str, side: Side) -> Result<Content, String> {
+        let rows = self.fresh().await?;
+        let item = block_in_place(|| side.of(&rows.tree(), &by_id(&rows.tree()).remove(id)??)).ok_or(GONE)?;
+        Ok(content_of(&item).ok_or("that is not a regular file")?)
+    }
+
+    /// Each is settled only if it is still as its id says.
+    pub(super) async fn resolve_all(
+        &self,
+        ids: &[String],
+        how: &Resolution,
+        progress: &watch::Sender<Waiting>,
+    ) -> Result<Settled, String> {
+        let (rows, mut report) = (self.fresh().await?, Settled::default());
+        let mut all = block_in_place(move || by_id(&rows.tree()));
+        for (done, wanted) in ids.iter().enumerate() {
+            progress.send_replace(Waiting::Nodes(format!("the conflicts: {done} of {} done", ids.len())));
+            let conflict = all.remove(wanted).flatten();
+            let planned = block_in_place(|| {
+                let rows = self.site.view();
+                let conflict = conflict.as_ref().filter(|it| id(&rows.tree(), it) == *wanted).ok_or(GONE)?;
+                plan(&Caller::ROOT, &rows.tree(), conflict, how)
+            });
+            match async { self.carry_out(&Caller::ROOT, planned?).await }.await {
+                Ok(()) => report.settled += 1,
+                Err(why) => {
+                    let name = conflict.map_or_else(|| wanted.clone(), |it| spell(&it.path));
+                    report.left_out += 1;
+                    report.excuses.push(format!("{name}: {}", why.lines().next().unwrap_or_default()));
+                    report.excuses.truncate(MAX_EXCUSES);
+                }
+            }
+        }
+        Ok(report)
+    }
+}

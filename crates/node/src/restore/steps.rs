@@ -1,0 +1,266 @@
+//! Turns the steps of a route into calls that the caller could have made through the mount.
+//!
+//! Invariant: steps share a batch only if they have no name in common, and none changes a directory that another relies on.
+
+use std::collections::{HashMap, HashSet};
+use std::time::SystemTime;
+
+use hawser_model::{AttrChange, Attrs, Body, Name};
+use hawser_past::{Excuse, Folder, Put, Removal};
+use hawser_tree::{At, Call, Companion, Ino, Item, Plan, RenameMode, View};
+
+use super::{DENIED, HAS_LOG, LOCKED, Restorer, WRITING, admits_no_more, has_log};
+
+const CHANGED: &str = "somebody has just changed it";
+const NO_FOLDER: &str = "its directory was not restored";
+const TAKEN: &str = "its name is in use";
+
+#[derive(Clone, Copy)]
+pub(super) enum Step<'a> {
+    /// With its index in the route.
+    Put(usize, &'a Put),
+    Remove(&'a Removal),
+}
+
+/// How far a route has come.
+pub(super) struct Progress {
+    /// The directories that its steps have made.
+    pub made: HashMap<usize, Ino>,
+    /// What a later step is to move or remove, and so may be put aside if it is in the way.
+    pub leaving: HashSet<Ino>,
+}
+
+/// The calls of one step or more.
+#[derive(Default)]
+pub(super) struct Batch {
+    pub plan: Plan,
+    pub steps: usize,
+    names: HashSet<(Ino, Vec<u8>)>,
+    changes_directory: bool,
+}
+
+impl<'a> Step<'a> {
+    pub fn path(self) -> &'a [Name] {
+        match self {
+            Self::Put(_, put) => &put.path,
+            Self::Remove(removal) => &removal.path,
+        }
+    }
+
+    /// What it changes, as the route found it.
+    pub fn subject(self) -> Option<&'a Item> {
+        match self {
+            Self::Put(_, put) => put.now.as_ref().map(|(item, _)| item),
+            Self::Remove(removal) => Some(&removal.item),
+        }
+    }
+
+    pub fn new_body(self) -> Option<&'a Body> {
+        let Self::Put(_, put) = self else { return None };
+        Some(&put.thing.body).filter(|body| self.subject().is_none_or(|item| item.body != **body))
+    }
+}
+
+impl Progress {
+    pub fn find(&self, folder: Folder) -> Option<Ino> {
+        match folder {
+            Folder::Shown(dir) => Some(dir),
+            Folder::Made(index) => self.made.get(&index).copied(),
+        }
+    }
+}
+
+impl Batch {
+    /// False if `next` must wait until this has been carried out.
+    pub fn add(&mut self, next: Self) -> bool {
+        if self.steps > 0
+            && (self.changes_directory || next.changes_directory || !self.names.is_disjoint(&next.names))
+        {
+            return false;
+        }
+        self.plan.premises.extend(next.plan.premises);
+        self.plan.unlocked.extend(next.plan.unlocked);
+        self.plan.calls.extend(next.plan.calls);
+        self.plan.goods.extend(next.plan.goods);
+        self.names.extend(next.names);
+        (self.steps, self.changes_directory) = (self.steps + 1, next.changes_directory);
+        true
+    }
+
+    /// Notes that it uses a name, in a directory whose permissions must stay as they were checked.
+    fn use_name(&mut self, view: &View, at: &At) {
+        self.names.insert((at.dir, view.genesis().names.key(at.name.as_bytes()).into_owned()));
+        self.plan.premises.extend(view.locate(at.dir).zip(view.stat(at.dir).ok()));
+    }
+}
+
+impl Restorer<'_> {
+    pub(super) fn prepare(
+        &self,
+        view: &View,
+        step: Step,
+        progress: &Progress,
+        unsaved: &HashSet<Ino>,
+        is_running: bool,
+    ) -> Result<Batch, String> {
+        let mut batch = Batch::default();
+        let subject = step.subject().map(|found| hold(view, found, unsaved, &mut batch)).transpose()?;
+        let at = subject.as_ref().and_then(|item| view.locate(item.ino));
+        let Step::Put(_, put) = step else {
+            let at = at.ok_or(CHANGED)?;
+            let call = if batch.changes_directory { Call::RemoveDir(at) } else { Call::Unlink(at, None) };
+            return self.push(view, &mut batch, call).map(|()| batch);
+        };
+
+        let dir = progress.find(put.folder).and_then(|dir| view.stat(dir).ok()).ok_or(NO_FOLDER)?;
+        let to = match &at {
+            Some(at) if !put.moves => at.clone(),
+            _ => At { dir: dir.ino, name: put.thing.name.clone() },
+        };
+        if put.moves || subject.is_none() {
+            self.clear_name(view, &to, subject.as_ref(), progress, &mut batch)?;
+        }
+        if matches!(put.thing.body, Body::File(_)) && (put.moves || step.new_body().is_some()) {
+            hold_database(view, &to, put.database.as_ref(), unsaved, &mut batch)?;
+        }
+        let in_place = subject.as_ref().and_then(|item| self.calls_in_place(item, put, is_running));
+        match (in_place, at) {
+            (Some(calls), at) => {
+                let renaming = at.filter(|at| *at != to).map(|from| rename(view, from, to));
+                // Its attributes are not the caller's to set.
+                if renaming.is_none() && calls.is_empty() && subject.is_some_and(|it| !self.owns(&it.attrs)) {
+                    return Err(DENIED.into());
+                }
+                renaming.into_iter().chain(calls).try_for_each(|call| self.push(view, &mut batch, call))?;
+            }
+            (None, at) => {
+                at.map_or(Ok(()), |at| self.push(view, &mut batch, Call::Unlink(at, None)))?;
+                batch.plan.goods.push((dir.ino, self.as_callers(&dir, put.thing.clone())?));
+            }
+        }
+        Ok(batch)
+    }
+
+    /// Whatever has the name and is to leave it anyway takes another for now.
+    fn clear_name(
+        &self,
+        view: &View,
+        at: &At,
+        subject: Option<&Item>,
+        progress: &Progress,
+        batch: &mut Batch,
+    ) -> Result<(), String> {
+        batch.use_name(view, at);
+        let is_other = |there: &Item| subject.is_none_or(|it| it.ino != there.ino);
+        let Some(there) = view.lookup(at.dir, &at.name).ok().filter(is_other) else { return Ok(()) };
+        if !progress.leaving.contains(&there.ino) {
+            return Err(TAKEN.into());
+        }
+        hold(view, &there, &HashSet::new(), batch)?;
+        let name = Name::new(format!("{:.50} (set aside {})", at.name.to_string(), there.ino.0));
+        let aside = At { dir: at.dir, name: name.map_err(|error| error.to_string())? };
+        self.push(view, batch, rename(view, at.clone(), aside))
+    }
+
+    /// `None` if it has to be made anew instead.
+    fn calls_in_place(
+        &self,
+        item: &Item,
+        Put { thing, now, .. }: &Put,
+        is_running: bool,
+    ) -> Option<Vec<Call>> {
+        let (is_owner, mut calls) = (self.owns(&item.attrs), Vec::new());
+        let nearest = self.caller.nearest_attrs(&thing.attrs, thing.body.is_directory(), &Attrs::default());
+        let may_set = is_owner && item.attrs != thing.attrs;
+        let mut changes =
+            if may_set { self.caller.settable(item.attrs.changes_to(&nearest)) } else { Vec::new() };
+        if item.body != thing.body {
+            // Whoever has the present file open could read the old bytes.
+            let is_safe = admits_no_more(&item.attrs, &thing.attrs) && !is_running;
+            let (Body::File(_), Body::File(content), true) = (&item.body, &thing.body, is_safe) else {
+                return None;
+            };
+            calls.push(Call::overwrite(
+                item.ino,
+                *content,
+                if is_owner { thing.mtime } else { SystemTime::now().into() },
+            ));
+            changes.splice(..0, self.caller.toll_for_writing(&item.attrs));
+        } else if is_owner && now.as_ref().is_some_and(|(found, _)| found.mtime != thing.mtime) {
+            changes.push(AttrChange::Mtime(thing.mtime));
+        }
+        calls.extend((!changes.is_empty()).then_some(Call::SetAttrs { ino: item.ino, changes, atime: None }));
+        Some(calls)
+    }
+
+    pub(super) fn owns(&self, attrs: &Attrs) -> bool {
+        self.caller.is_administrator() || self.caller.uid == attrs.uid
+    }
+
+    fn push(&self, view: &View, batch: &mut Batch, call: Call) -> Result<(), String> {
+        // Those are made only for owners.
+        if !matches!(call, Call::SetAttrs { .. }) && !self.caller.may_call_as_owner(view, &call) {
+            return Err(DENIED.into());
+        }
+        batch.plan.calls.push(call);
+        Ok(())
+    }
+}
+
+/// Finds again what the route has `found`, and has `batch` rely on its being unchanged and at rest.
+fn hold(view: &View, found: &Item, unsaved: &HashSet<Ino>, batch: &mut Batch) -> Result<Item, String> {
+    let item = view.stat(found.ino).ok().filter(|it| (&it.body, &it.attrs) == (&found.body, &found.attrs));
+    let item = item.ok_or(CHANGED)?;
+    if let Some(at) = view.locate(item.ino) {
+        batch.use_name(view, &at);
+        batch.plan.premises.push((at, item.clone()));
+    }
+    if item.body.is_directory() {
+        batch.changes_directory = true;
+        return Ok(item);
+    }
+    let database = view.database_of(&item.place).map_or_else(|| item.clone(), |(_, database)| database);
+    if view.is_being_written(item.ino) || unsaved.contains(&item.ino) {
+        return Err(WRITING.into());
+    } else if view.is_locked(item.ino) || view.is_locked(database.ino) {
+        return Err(LOCKED.into());
+    } else if has_log(view, &database) {
+        return Err(HAS_LOG.into());
+    }
+    batch.plan.unlocked.extend([item.ino, database.ino]);
+    Ok(item)
+}
+
+/// If `log` is the name of a database's log, has `batch` rely on that database's being `expected`, and at rest.
+fn hold_database(
+    view: &View,
+    log: &At,
+    expected: Option<&Body>,
+    unsaved: &HashSet<Ino>,
+    batch: &mut Batch,
+) -> Result<(), String> {
+    let Some((_, name)) = Companion::of(&log.name) else { return Ok(()) };
+    let at = At { dir: log.dir, name };
+    batch.use_name(view, &at);
+    let Ok(database @ Item { body: Body::File(_), .. }) = view.lookup(at.dir, &at.name) else {
+        return Ok(());
+    };
+    if expected != Some(&database.body)
+        || view.is_being_written(database.ino)
+        || unsaved.contains(&database.ino)
+    {
+        return Err(Excuse::StaleLog.to_string());
+    } else if view.is_locked(database.ino) {
+        return Err(LOCKED.into());
+    }
+    batch.plan.unlocked.push(database.ino);
+    batch.plan.premises.push((at, database));
+    Ok(())
+}
+
+fn rename(view: &View, from: At, to: At) -> Call {
+    // Where case is ignored, another spelling is in use by the thing itself.
+    let respells = from.dir == to.dir && view.genesis().names.same(&from.name, &to.name);
+    let mode = if respells { RenameMode::Replace } else { RenameMode::NoReplace };
+    Call::Rename { from, to, mode, basis: None, remover: None, just_closed: false }
+}

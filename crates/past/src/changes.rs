@@ -1,0 +1,182 @@
+//! The operations in the log that people made, and that bear on one path.
+//!
+//! Invariant: whatever has been at or under the path at any moment since the given time has all its changes since then here.
+//! So has every directory, since any may be on the way to where such a thing was. If `a/f` is moved to `b/f` and then saved,
+//! the changes of `a` include that save.
+
+use std::collections::{HashMap, HashSet};
+
+use hawser_model::{
+    Action, AttrChange, Entry, Lamport, Name, ObjectId, Origin, Place, Seen, Time, VersionId,
+};
+use hawser_replica::Log;
+use hawser_tree::{Companion, Stamp, View};
+
+/// The most changes that are held at once, at some 200 bytes each.
+pub const MAX_CHANGES: usize = 2_000_000;
+
+/// Why the past cannot be told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// See the message.
+    #[error(
+        "over {MAX_CHANGES} changes have been made since then\nhint: give a later time, or a smaller folder"
+    )]
+    TooMany,
+    /// The log does not go back that far. It does to this time.
+    #[error("the history goes back only to {0}\nhint: see `hawser retention`")]
+    TooEarly(Time),
+}
+
+/// One thing that somebody did to one file or directory.
+pub(crate) struct Change {
+    pub order: (Lamport, Origin, usize),
+    pub by: Stamp,
+    pub seen: Seen,
+    pub what: What,
+}
+
+pub(crate) enum What {
+    Made,
+    Saved(VersionId),
+    Moved {
+        from: Place,
+        to: Place,
+    },
+    Deleted,
+    /// With what undoes it, if this site knows that.
+    Attributes(Option<Vec<AttrChange>>),
+}
+
+/// The changes to a path and all beneath it since some time, newest first.
+pub struct Changes {
+    pub(crate) list: Vec<Change>,
+    pub(crate) path: Vec<Name>,
+    pub(crate) since: Time,
+    /// What has been at the path itself.
+    pub(crate) holders: HashSet<ObjectId>,
+}
+
+impl Changes {
+    /// Reads those that were made after the second `since`.
+    pub fn read(log: &Log, view: &View, path: &[Name], since: Time, now: Time) -> Result<Self, Error> {
+        let entries = || log.entries_after(since, now);
+        let departures = Departures::read(entries().map(|(entry, _)| entry))?;
+        let (mut dirs, mut holders) = (HashSet::new(), HashSet::from([ObjectId::ROOT]));
+        for name in path {
+            dirs = holders;
+            holders = departures.holders(view, &dirs, name);
+        }
+        let partners = path.last().into_iter().flat_map(partners_of);
+        let partners: HashSet<_> = partners.flat_map(|name| departures.holders(view, &dirs, &name)).collect();
+
+        let (mut list, mut beneath) = (Vec::new(), HashMap::new());
+        for (entry, time) in entries().take_while(|_| !holders.is_empty()) {
+            for (index, op) in entry.ops.iter().enumerate() {
+                let id = op.seen.object;
+                let Some(what) = What::of(log, &entry, index) else { continue };
+                let Some(object) = view.object(id) else { continue };
+                let mut parents =
+                    object.branches.iter().map(|it| it.place.parent).chain(departures.parents(id));
+                let has_been_beneath =
+                    |dir| *beneath.entry(dir).or_insert_with(|| departures.has_been_in(view, dir, &holders));
+                if object.is_directory()
+                    || holders.contains(&id)
+                    || partners.contains(&id)
+                    || parents.any(has_been_beneath)
+                {
+                    let by = Stamp { site: entry.id.origin.site, uid: entry.uid, seconds: time.parts().0 };
+                    list.push(Change {
+                        order: (entry.lamport, entry.id.origin, index),
+                        by,
+                        seen: op.seen,
+                        what,
+                    });
+                }
+            }
+            if list.len() > MAX_CHANGES {
+                return Err(Error::TooMany);
+            }
+        }
+        list.sort_unstable_by_key(|change| std::cmp::Reverse(change.order));
+        Ok(Self { list, path: path.to_vec(), since, holders })
+    }
+
+    /// Like [`Self::read`], but refuses if the log may have dropped any of them.
+    pub fn read_all(log: &Log, view: &View, path: &[Name], since: Time, now: Time) -> Result<Self, Error> {
+        match log.reaches_back_to() {
+            Some(earliest) if since < earliest => Err(Error::TooEarly(earliest)),
+            _ => Self::read(log, view, path, since, now),
+        }
+    }
+}
+
+/// The names of the logs that a database of this name would have, and of the database if it is a log's. They go back together.
+fn partners_of(name: &Name) -> impl Iterator<Item = Name> {
+    let place = Place { parent: ObjectId::ROOT, name: name.clone() };
+    let logs = [Companion::Wal, Companion::Journal].map(|kind| Some(kind.place_beside(&place)?.name));
+    logs.into_iter().flatten().chain(Companion::of(name).map(|(_, database)| database))
+}
+
+impl What {
+    pub fn of(log: &Log, entry: &Entry, index: usize) -> Option<Self> {
+        Some(match &entry.ops[index].action {
+            Action::Create { .. } => Self::Made,
+            Action::Write { version, .. } => Self::Saved(*version),
+            Action::Move { from, to, pin: false, .. } if from != to => {
+                Self::Moved { from: from.clone(), to: to.clone() }
+            }
+            Action::Delete { .. } => Self::Deleted,
+            action if action.changes_attributes() => Self::Attributes(log.former_attributes(entry, index)),
+            _ => return None,
+        })
+    }
+}
+
+/// The places that things have been moved from.
+struct Departures(HashMap<ObjectId, Vec<Place>>);
+
+impl Departures {
+    fn read(entries: impl Iterator<Item = Entry>) -> Result<Self, Error> {
+        let (mut places, mut count) = (HashMap::<_, Vec<_>>::new(), 0);
+        for op in entries.flat_map(|entry| entry.ops) {
+            if let Action::Move { from, .. } = op.action {
+                places.entry(op.seen.object).or_default().push(from);
+                count += 1;
+            }
+            if count > MAX_CHANGES {
+                return Err(Error::TooMany);
+            }
+        }
+        Ok(Self(places))
+    }
+
+    fn parents(&self, id: ObjectId) -> impl Iterator<Item = ObjectId> {
+        self.0.get(&id).into_iter().flatten().map(|place| place.parent)
+    }
+
+    /// All that has had `name` in one of `dirs`.
+    fn holders(&self, view: &View, dirs: &HashSet<ObjectId>, name: &Name) -> HashSet<ObjectId> {
+        let rules = view.genesis().names;
+        let shown = dirs.iter().flat_map(|dir| view.inodes_of(*dir)).flat_map(|dir| view.lookup(dir, name));
+        let shown = shown.flat_map(|item| view.members_of(item.ino)).flatten().map(|(seen, _)| seen.object);
+        let deleted = dirs.iter().flat_map(|dir| view.remains(*dir, Some(name))).map(|it| it.seen.object);
+        let is_there = |place: &Place| dirs.contains(&place.parent) && rules.same(&place.name, name);
+        let moved = self.0.iter().filter(|(_, places)| places.iter().any(is_there)).map(|(id, _)| *id);
+        shown.chain(deleted).chain(moved).collect()
+    }
+
+    /// Whether `dir` is one of `tops`, or may ever have been beneath one.
+    fn has_been_in(&self, view: &View, dir: ObjectId, tops: &HashSet<ObjectId>) -> bool {
+        let (mut pending, mut passed) = (vec![dir], HashSet::new());
+        while let Some(dir) = pending.pop() {
+            if tops.contains(&dir) {
+                return true;
+            } else if passed.insert(dir) {
+                pending.extend(view.object(dir).map(|it| it.trunk().place.parent));
+                pending.extend(self.parents(dir));
+            }
+        }
+        false
+    }
+}

@@ -1,0 +1,106 @@
+//! Who did what, under the paths that things had at the time.
+//!
+//! Invariant: a reader is told only of names that they could have listed then, in directories that they could list now.
+
+use std::collections::HashMap;
+
+use hawser_model::{AttrChange, Kind, Name, ObjectId};
+use hawser_tree::{Reader, Stamp, View};
+
+use crate::changes::{Change, Changes, What};
+use crate::rewind::{Rewind, State, Whereabouts};
+
+/// One change, as a person would tell it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Deed {
+    /// Who made it, and when.
+    pub by: Stamp,
+    /// What they did.
+    pub verb: Verb,
+    /// To what kind of thing.
+    pub kind: Kind,
+    /// Where it was before. `None` for a move from where the reader may not look.
+    pub path: Option<Vec<Name>>,
+}
+
+/// What somebody did.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verb {
+    /// Made it.
+    Created,
+    /// Gave it new bytes.
+    Saved,
+    /// Moved it to this path, or to where the reader may not look.
+    Moved(Option<Vec<Name>>),
+    /// Removed it.
+    Deleted,
+    /// Changed these attributes, which had these values. None are given if that is not known.
+    Altered(Vec<AttrChange>),
+}
+
+struct Teller<'a> {
+    rewind: Rewind<'a>,
+    reader: Reader<'a>,
+    /// Good until a directory is moved or altered.
+    dirs: HashMap<ObjectId, Option<Whereabouts>>,
+}
+
+impl Changes {
+    /// What was done at or under the path, to whatever has been at the path itself, and the moves of directories above it, newest first.
+    pub fn deeds<'a>(&'a self, view: &'a View<'a>, reader: Reader<'a>) -> impl Iterator<Item = Deed> {
+        let mut teller = Teller { rewind: Rewind::new(view, self), reader, dirs: HashMap::new() };
+        self.list.iter().filter_map(move |change| teller.undo(change))
+    }
+
+    /// The path that the newest thing to have been moved from the path has now, or was deleted from.
+    pub fn last_path(&self, view: &View, reader: Reader) -> Option<Vec<Name>> {
+        let mut teller = Teller { rewind: Rewind::new(view, self), reader, dirs: HashMap::new() };
+        let states = self.holders.iter().filter_map(|id| Some((*id, teller.rewind.state((*id, 0))?)));
+        let (id, state) = states.max_by_key(|(id, state)| (state.version.lamport, *id))?;
+        self.deeds(view, reader).next().and(teller.path(id, &state))
+    }
+}
+
+impl Teller<'_> {
+    fn undo(&mut self, change: &Change) -> Option<Deed> {
+        let (line @ (object, _), _) = self.rewind.subject(change)?;
+        let after = self.rewind.state(line)?;
+        let path_after = self.path(object, &after);
+        self.rewind.pass(change, true);
+        let before = self.rewind.state(line)?;
+        if before.version.body.is_directory()
+            && (&before.place, &before.attrs) != (&after.place, &after.attrs)
+        {
+            self.dirs.clear();
+        }
+        let path = self.path(object, &before);
+
+        let changes = self.rewind.changes;
+        let is_asked = |path: &Vec<Name>| {
+            changes.holders.contains(&object)
+                || self.rewind.starts_with(path, &changes.path)
+                || before.place != after.place
+                    && !changes.holders.is_empty()
+                    && self.rewind.starts_with(&changes.path, path)
+        };
+        path.iter().chain(&path_after).find(|path| is_asked(path))?;
+        let verb = match &change.what {
+            What::Made => Verb::Created,
+            What::Saved(_) => Verb::Saved,
+            What::Moved { .. } if before.place == after.place => return None,
+            What::Moved { .. } => Verb::Moved(path_after),
+            What::Deleted => Verb::Deleted,
+            What::Attributes(former) => Verb::Altered(former.clone().unwrap_or_default()),
+        };
+        Some(Deed { by: change.by, verb, kind: after.version.body.kind(), path })
+    }
+
+    fn path(&mut self, id: ObjectId, State { place, .. }: &State) -> Option<Vec<Name>> {
+        let dir = self
+            .dirs
+            .entry(place.parent)
+            .or_insert_with(|| self.rewind.whereabouts(place.parent, self.reader));
+        let (path, is_known) = self.rewind.path_in(dir.as_ref()?, id, place);
+        is_known.then_some(path)
+    }
+}

@@ -1,0 +1,242 @@
+//! The tree with some of its changes undone.
+//!
+//! Invariant: changes are passed newest first, and each is either undone or kept. What a kept change has set, no earlier
+//! one takes back. If Ola renames and overwrites a drawing and Kari then saves it, undoing Ola's changes gives her version
+//! the old name.
+
+use std::collections::{BTreeMap, HashSet};
+
+use hawser_model::{AttrChange, Attrs, Barriers, Body, Name, ObjectId, Place, Seen, VersionId};
+use hawser_tree::{Branch, Item, Object, Reader, Stamp, Version, View};
+
+use crate::changes::{Change, Changes, What};
+
+const SEARCH: u16 = 0o1;
+const BROWSE: u16 = 0o5;
+
+/// A file or directory: an object, and which of its branches.
+pub(crate) type Line = (ObjectId, usize);
+
+/// What a line is at some point.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct State {
+    pub exists: bool,
+    pub place: Place,
+    pub version: Version,
+    pub attrs: Attrs,
+}
+
+/// A line that a change has named.
+pub(crate) struct Rewound {
+    pub state: State,
+    /// The bytes that it would have, but for a later save that is kept.
+    pub overtaken: Option<Body>,
+    pub has_forgotten_version: bool,
+    pub has_unknown_attrs: bool,
+    /// A change that is kept has given it its bytes or its place.
+    pub has_moved_on: bool,
+    has_kept_change: bool,
+    stays_deleted: bool,
+    kept_fields: Vec<AttrChange>,
+}
+
+/// The logged tree, with some of its changes undone.
+pub struct Rewind<'a> {
+    pub(crate) view: &'a View<'a>,
+    pub(crate) changes: &'a Changes,
+    pub(crate) lines: BTreeMap<Line, Rewound>,
+}
+
+impl Changes {
+    /// The tree without those of the changes whose author `is_undone`.
+    pub fn undo<'a>(&'a self, view: &'a View<'a>, is_undone: impl Fn(Stamp) -> bool) -> Rewind<'a> {
+        let mut rewind = Rewind::new(view, self);
+        for change in &self.list {
+            rewind.pass(change, is_undone(change.by));
+        }
+        rewind
+    }
+}
+
+impl State {
+    pub fn of(branch: &Branch) -> Self {
+        let Branch { place, head, attrs, .. } = branch.clone();
+        Self { exists: branch.removal().is_none(), place, version: head, attrs }
+    }
+}
+
+impl<'a> Rewind<'a> {
+    pub(crate) fn new(view: &'a View<'a>, changes: &'a Changes) -> Self {
+        Self { view, changes, lines: BTreeMap::new() }
+    }
+
+    /// The line that a change was to, with its object.
+    pub(crate) fn subject(&self, change: &Change) -> Option<(Line, Object)> {
+        let version = if let What::Saved(version) = change.what { version } else { change.seen.version };
+        self.line_of(Seen { version, ..change.seen })
+    }
+
+    pub(crate) fn line_of(&self, seen: Seen) -> Option<(Line, Object)> {
+        let object = self.view.object(seen.object)?;
+        let found = object.has_forked().then(|| self.view.find(&object, seen)).flatten();
+        Some(((seen.object, found.map_or(0, |it| it.branch)), object))
+    }
+
+    pub(crate) fn pass(&mut self, change: &Change, is_undone: bool) {
+        let Some((line, object)) = self.subject(change) else { return };
+        let rewound = self.lines.entry(line).or_insert_with(|| Rewound::new(&object.branches[line.1]));
+        match (&change.what, is_undone) {
+            (What::Saved(version), true) => rewound.undo_save(self.view, &object, change.seen, *version),
+            (_, true) => rewound.undo(change),
+            (what, false) => rewound.keep(what),
+        }
+    }
+
+    pub(crate) fn state(&self, line: Line) -> Option<State> {
+        self.lines.get(&line).map(|it| it.state.clone()).or_else(|| Some(State::of(&self.branch(line)?)))
+    }
+
+    pub(crate) fn branch(&self, (id, branch): Line) -> Option<Branch> {
+        self.view.object(id)?.branches.into_iter().nth(branch)
+    }
+
+    /// What this site shows of a line now.
+    pub(crate) fn shown(&self, line: Line) -> Option<Item> {
+        let head = Seen { object: line.0, version: self.branch(line)?.head.id };
+        self.view.stat(self.view.shown_after(head)?).ok()
+    }
+
+    /// The lines that show as `item`. One that is only a draft is `None`.
+    pub(crate) fn lines_of(&self, item: &Item) -> Vec<Option<Line>> {
+        let members = self.view.members_of(item.ino).unwrap_or_default().into_iter();
+        members
+            .map(|(seen, _)| Some(self.line_of(self.view.base_of_draft(seen).unwrap_or(seen))?.0))
+            .collect()
+    }
+
+    /// `dir` and the directories above it. `None` if the moves that are kept put it inside itself.
+    fn lineage(&self, mut dir: ObjectId) -> Option<Vec<(ObjectId, State)>> {
+        let (mut lineage, mut passed) = (Vec::new(), HashSet::new());
+        while passed.insert(dir) {
+            let state = self.state((dir, 0))?;
+            lineage.push((std::mem::replace(&mut dir, state.place.parent), state));
+        }
+        (dir == ObjectId::ROOT).then_some(lineage)
+    }
+
+    /// What keeps people out of a directory.
+    pub(crate) fn barriers(&self, dir: ObjectId) -> Barriers {
+        self.lineage(dir).into_iter().flatten().filter_map(|(_, state)| state.attrs.barrier()).collect()
+    }
+
+    /// A directory's path, and whether `reader` could list it, both at this point and now. On the way to the path that they have
+    /// asked about, it is enough that they could pass.
+    pub(crate) fn whereabouts(&self, dir: ObjectId, reader: Reader) -> Option<Whereabouts> {
+        let lineage = self.lineage(dir)?;
+        let may = |(id, state): &(ObjectId, State), rights| {
+            let grants = |attrs: &Attrs| attrs.grants(reader.uid, reader.groups, rights);
+            reader.uid == 0
+                || grants(&state.attrs) && self.branch((*id, 0)).is_some_and(|now| grants(&now.attrs))
+        };
+        let path = Vec::from_iter(lineage.iter().rev().skip(1).map(|(_, state)| state.place.name.clone()));
+        let is_reachable = lineage.iter().rev().enumerate().all(|(depth, dir)| {
+            let is_typed = path.get(..=depth).is_none_or(|inner| self.starts_with(&self.changes.path, inner));
+            may(dir, if is_typed { SEARCH } else { BROWSE })
+        });
+        Some(Whereabouts { is_reachable, is_listable: is_reachable && may(&lineage[0], BROWSE), path })
+    }
+
+    /// The path of something at `place` in `dir`, and whether the reader may be told that.
+    pub(crate) fn path_in(&self, dir: &Whereabouts, id: ObjectId, place: &Place) -> (Vec<Name>, bool) {
+        let name = (id != ObjectId::ROOT).then(|| place.name.clone());
+        let path = Vec::from_iter(dir.path.iter().cloned().chain(name));
+        let is_known = dir.is_listable || dir.is_reachable && self.starts_with(&self.changes.path, &path);
+        (path, is_known)
+    }
+
+    /// By the fleet's rules for names.
+    pub(crate) fn starts_with(&self, path: &[Name], start: &[Name]) -> bool {
+        let rules = self.view.genesis().names;
+        start.len() <= path.len() && path.iter().zip(start).all(|(a, b)| rules.same(a, b))
+    }
+
+    /// What is shown at the path that was asked about.
+    pub(crate) fn shown_at_path(&self) -> Option<Item> {
+        let root = self.view.stat(hawser_tree::Ino::ROOT).ok()?;
+        self.changes.path.iter().try_fold(root, |dir, name| self.view.lookup(dir.ino, name).ok())
+    }
+}
+
+/// See [`Rewind::whereabouts`].
+#[derive(Clone)]
+pub(crate) struct Whereabouts {
+    pub path: Vec<Name>,
+    is_reachable: bool,
+    pub is_listable: bool,
+}
+
+impl Rewound {
+    pub fn new(branch: &Branch) -> Self {
+        Self {
+            state: State::of(branch),
+            overtaken: None,
+            has_forgotten_version: false,
+            has_unknown_attrs: false,
+            has_moved_on: false,
+            has_kept_change: false,
+            stays_deleted: false,
+            kept_fields: Vec::new(),
+        }
+    }
+
+    fn keep(&mut self, what: &What) {
+        self.has_kept_change = true;
+        match what {
+            What::Deleted => self.stays_deleted = !self.state.exists,
+            What::Attributes(Some(fields)) => {
+                self.kept_fields.retain(|kept| !fields.iter().any(|it| it.is_of_same_field(kept)));
+                self.kept_fields.extend_from_slice(fields);
+            }
+            What::Made | What::Saved(_) | What::Moved { .. } => self.has_moved_on = true,
+            What::Attributes(None) => {}
+        }
+    }
+
+    pub fn undo(&mut self, change: &Change) {
+        let state = &mut self.state;
+        match &change.what {
+            What::Made => state.exists &= self.has_kept_change,
+            What::Deleted => state.exists |= !self.stays_deleted,
+            // Otherwise the move has lost to another, or a later one is kept.
+            What::Moved { from, to } if state.place == *to => state.place = from.clone(),
+            What::Moved { .. } | What::Saved(_) => {}
+            What::Attributes(None) => self.has_unknown_attrs = true,
+            What::Attributes(Some(former)) => {
+                for field in
+                    former.iter().filter(|it| !self.kept_fields.iter().any(|kept| kept.is_of_same_field(it)))
+                {
+                    let mtime = state.attrs.apply(field).filter(|_| state.version.id == change.seen.version);
+                    state.version.mtime = mtime.unwrap_or(state.version.mtime);
+                }
+            }
+        }
+    }
+
+    fn undo_save(&mut self, view: &View, object: &Object, base: Seen, version: VersionId) {
+        let saved = view.find(object, Seen { version, ..base });
+        let (Some(base), Some(saved)) = (view.find(object, base), saved) else {
+            return self.has_forgotten_version = true;
+        };
+        let state = &mut self.state;
+        if saved.version.body != state.version.body {
+            return self.overtaken = Some(base.version.body);
+        }
+        // A save that began a conflict copy is that copy's making.
+        state.exists &= base.branch == saved.branch || self.has_kept_change;
+        let had = object.attrs_of(&base);
+        let is_unknown = std::mem::take(&mut self.has_unknown_attrs);
+        state.attrs =
+            if self.kept_fields.is_empty() || is_unknown { had } else { state.attrs.no_wider_than(&had) };
+        (state.version, self.overtaken) = (base.version, None);
+    }
+}

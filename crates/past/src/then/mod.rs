@@ -1,0 +1,226 @@
+//! The tree as it was at one second, a name or a directory at a time.
+//!
+//! Invariant: a reader needs each right both then and now. If `bids` was open on Monday and is closed today, or the other way
+//! round, Monday's `bids` is closed.
+//!
+//! Versions and deletes are read from the tree's rows, and moves and attributes are undone by way of the [`Index`].
+//! So the cost goes by the size of the directory, and not by that of the log.
+
+mod index;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hawser_model::{Attrs, Name, ObjectId, Place, Seen, Time};
+use hawser_replica::Log;
+use hawser_tree::{Ino, Object, Reader, Version, View, attributed_name};
+
+use crate::changes::{Change, What};
+use crate::rewind::Rewound;
+pub use index::Index;
+
+/// As in [`attributed_name`].
+const FROM: &[u8] = b" (from ";
+
+const READ: u16 = 0o4;
+const SEARCH: u16 = 0o1;
+
+/// The tree at the end of one second, by the clocks of the sites that changed it.
+pub struct Then<'a> {
+    /// The present.
+    pub view: &'a View<'a>,
+    /// Its log.
+    pub log: &'a Log<'a>,
+    /// Up to date with that.
+    pub index: &'a Index,
+    /// After 1970.
+    pub second: i64,
+}
+
+/// A file or directory as it was.
+#[derive(Clone, Debug)]
+pub struct Former {
+    /// Its object.
+    pub object: ObjectId,
+    /// Its directory, and the name under which it is listed there.
+    pub place: Place,
+    /// Its content.
+    pub version: Version,
+    /// Its attributes.
+    pub attrs: Attrs,
+    /// Equal directories of the same name, which showed as one with it.
+    merged: Vec<ObjectId>,
+}
+
+impl Former {
+    fn objects(&self) -> impl Iterator<Item = ObjectId> {
+        [self.object].into_iter().chain(self.merged.iter().copied())
+    }
+}
+
+impl Then<'_> {
+    /// The top directory.
+    pub fn root(&self) -> Option<Former> {
+        self.as_it_was(ObjectId::ROOT, &self.view.object(ObjectId::ROOT)?, 0)
+    }
+
+    /// What had `name` in `dir`.
+    pub fn lookup(&self, dir: &Former, name: &Name) -> Option<Former> {
+        let is_it = |it: &Former| self.view.genesis().names.same(&it.place.name, name);
+        let among = |wanted: Option<&Name>| self.holders(dir, wanted).into_iter().find(is_it);
+        among(Some(name)).or_else(|| {
+            let bytes = name.as_bytes();
+            let end = bytes.iter().rposition(|byte| *byte == b')')?;
+            let start = bytes[..end].windows(FROM.len()).rposition(|it| it.eq_ignore_ascii_case(FROM))?;
+            let original = Name::new([&bytes[..start], &bytes[end + 1..]].concat()).ok();
+            // A copy's name may have been cut to fit.
+            among(original.as_ref()).or_else(|| among(None))
+        })
+    }
+
+    /// All that was in `dir`.
+    pub fn list(&self, dir: &Former) -> Vec<Former> {
+        self.holders(dir, None)
+    }
+
+    /// Whether `reader` may look names up in `dir`.
+    pub fn may_search(&self, dir: &Former, reader: Reader) -> bool {
+        self.may_use_directory(dir, reader, SEARCH)
+    }
+
+    /// Whether `reader` may have a directory's names, or anything else's bytes, as `hawser history` would give them.
+    pub fn may_read(&self, former: &Former, reader: Reader) -> bool {
+        if reader.uid == 0 || former.version.body.is_directory() {
+            return self.may_use_directory(former, reader, READ);
+        }
+        let seen = Seen { object: former.object, version: former.version.id };
+        let versions = self.view.versions(seen, reader);
+        grants(&former.attrs, reader, READ)
+            && versions.iter().any(|it| it.version.id == seen.version && it.is_readable)
+            && self.view.shown_after(seen).is_none_or(|ino| self.is_shown_open(ino, reader, READ))
+    }
+
+    fn may_use_directory(&self, dir: &Former, reader: Reader, rights: u16) -> bool {
+        let is_open_now = |id| {
+            let mut logged = Vec::from_iter(self.view.attrs_above(id));
+            logged.pop().is_some_and(|own| grants(&own, reader, rights))
+                && logged.iter().all(|above| grants(above, reader, SEARCH))
+                && self.view.inodes_of(id).into_iter().all(|ino| self.is_shown_open(ino, reader, rights))
+        };
+        reader.uid == 0 || grants(&dir.attrs, reader, rights) && dir.objects().all(is_open_now)
+    }
+
+    /// A draft may have closed what the log still has open.
+    fn is_shown_open(&self, ino: Ino, reader: Reader, rights: u16) -> bool {
+        let may = |ino, rights| self.view.stat(ino).is_ok_and(|item| grants(&item.attrs, reader, rights));
+        let way = std::iter::successors(Some(ino), |it| Some(self.view.locate(*it)?.dir));
+        may(ino, rights) && way.skip(1).all(|dir| may(dir, SEARCH))
+    }
+
+    /// Where several wanted one name, the first to claim it has it, and the others are named after their authors.
+    fn holders(&self, dir: &Former, name: Option<&Name>) -> Vec<Former> {
+        let (rules, mut found) = (self.view.genesis().names, Vec::new());
+        for id in BTreeSet::from_iter(dir.objects().flat_map(|dir| self.candidates(dir, name))) {
+            let Some(object) = self.view.object(id) else { continue };
+            found.extend(
+                (0..object.branches.len()).filter_map(|at| Some((at, self.as_it_was(id, &object, at)?))),
+            );
+        }
+        found.retain(|(_, Former { place, .. })| {
+            dir.objects().any(|it| it == place.parent)
+                && name.is_none_or(|name| rules.same(name, &place.name))
+        });
+        let key = |it: &Former| rules.key(it.place.name.as_bytes()).into_owned();
+        found.sort_by_cached_key(|(_, it)| key(it));
+        for rivals in found.chunk_by_mut(|a, b| rules.same(&a.1.place.name, &b.1.place.name)) {
+            rivals.sort_by_cached_key(|(branch, it)| {
+                (self.is_copy_now(it), *branch, it.version.claim, it.object)
+            });
+        }
+        let mut named = BTreeMap::<Vec<u8>, Former>::new();
+        for (_, mut former) in found {
+            let (wanted, by) = (former.place.name.clone(), former.version.by);
+            for later in 0.. {
+                let key = key(&former);
+                let Some(first) = named.get_mut(&key) else {
+                    named.insert(key, former);
+                    break;
+                };
+                if first.version.body == former.version.body && first.attrs.admits_the_same(&former.attrs) {
+                    first.merged.push(former.object);
+                    break;
+                }
+                let site = self.view.member(by.site).map(|it| it.name.to_string()).unwrap_or_default();
+                let time = Time::from_parts(by.seconds.clamp(0, 1 << 35) + later, 0);
+                former.place.name = attributed_name(&wanted, &site, time);
+            }
+        }
+        named.into_values().collect()
+    }
+
+    fn is_copy_now(&self, former: &Former) -> bool {
+        let shown = self.view.shown_after(Seen { object: former.object, version: former.version.id });
+        shown.is_some_and(|ino| self.view.stat(ino).is_ok_and(|item| item.is_copy))
+    }
+
+    /// All that may ever have been in `dir`: what is there, what was deleted there, and what has been moved.
+    fn candidates(&self, dir: ObjectId, name: Option<&Name>) -> Vec<ObjectId> {
+        let (view, mut shown) = (self.view, Vec::new());
+        let mut all = self.index.passers(view.genesis().names, dir, name);
+        all.extend(view.remains(dir, name).map(|it| it.seen.object));
+        all.extend(name.map_or_else(|| view.left_dir(dir).collect(), |name| view.vacated_by(dir, name)));
+        for ino in view.inodes_of(dir) {
+            match name {
+                Some(name) => {
+                    shown.extend(view.lookup(ino, name).map(|item| item.ino));
+                    shown.extend(view.copies_of(ino, name).into_iter().flatten().map(|(_, copy)| copy.ino));
+                }
+                None => shown.extend(view.list_all(ino).map(|listed| listed.ino)),
+            }
+        }
+        all.extend(
+            shown.into_iter().flat_map(|ino| view.members_of(ino)).flatten().map(|(seen, _)| seen.object),
+        );
+        all
+    }
+
+    /// `None` if that branch had yet to be made, or had been deleted.
+    fn as_it_was(&self, id: ObjectId, object: &Object, at: usize) -> Option<Former> {
+        let (view, branch) = (self.view, &object.branches[at]);
+        let is_kept_for_contents = || object.is_directory() && !view.inodes_of(id).is_empty();
+        if branch.removal().is_some_and(|it| it.by.seconds <= self.second) && !is_kept_for_contents() {
+            return None;
+        }
+        let mut rewound = Rewound::new(branch);
+        if branch.head.by.seconds > self.second && id != ObjectId::ROOT {
+            let older = view.superseded(id).filter_map(|seen| view.find(object, seen));
+            let older = older.filter(|it| it.branch == at && it.version.by.seconds <= self.second);
+            let old = older.max_by_key(|it| it.version.depth)?;
+            (rewound.state.attrs, rewound.state.version) = (object.attrs_of(&old), old.version);
+        }
+        // A move is undone on whichever branch it has taken effect.
+        let bears = |change: &&Change| {
+            matches!(change.what, What::Moved { .. })
+                || view.find(object, change.seen).map_or(0, |it| it.branch) == at
+        };
+        self.index
+            .changes_after(self.log, id, self.second)
+            .iter()
+            .filter(bears)
+            .for_each(|it| rewound.undo(it));
+        let Rewound { mut state, has_unknown_attrs, .. } = rewound;
+        if has_unknown_attrs {
+            state.attrs.mode &= !0o077;
+        }
+        Some(Former {
+            object: id,
+            place: state.place,
+            version: state.version,
+            attrs: state.attrs,
+            merged: Vec::new(),
+        })
+    }
+}
+
+fn grants(attrs: &Attrs, reader: Reader, rights: u16) -> bool {
+    attrs.grants(reader.uid, reader.groups, rights)
+}

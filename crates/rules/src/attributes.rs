@@ -1,0 +1,61 @@
+//! Changes of attributes. Each is for the version that its author saw, and never reaches another owner's.
+
+use hawser_model::{AttrChange, Attrs};
+
+use crate::object::{Aside, Branch, LateChange, NoteKind, Object, OldVersion, Position, Version};
+use crate::{Context, Outcome};
+
+/// Leaves a record if the author of a change had not seen that another site put a new file in this one's place.
+pub(crate) fn note_if_set_aside(branch: &mut Branch, seen: &Version, context: &Context) {
+    let is_unseen = |aside: &Aside| seen.depth <= aside.depth && aside.by.site != context.arrival.by.site;
+    if let Some(aside) = branch.aside.as_deref().filter(|aside| is_unseen(aside)) {
+        branch.note(NoteKind::ChangeMetReplace(aside.to.clone()), aside.by);
+    }
+}
+
+/// A change is for the version seen, and for those made from it that have the same owner. So it survives
+/// a concurrent edit, and does not reach a file that another user has put in its place.
+pub(crate) fn set_attrs(
+    object: &mut Object,
+    changes: &[AttrChange],
+    seen: &OldVersion,
+    mut attrs: Attrs,
+) -> Outcome {
+    let branch = &mut object.branches[seen.branch];
+    if branch.head.id == seen.version.id {
+        branch.head.mtime = branch.attrs.apply_all(changes).unwrap_or(branch.head.mtime);
+        return Outcome::Applied;
+    }
+    let owner = attrs.uid;
+    if let Some(mtime) = attrs.apply_all(changes) {
+        object.branches[seen.branch].late_touch = Some((seen.version.id, mtime));
+    }
+    let changes: Vec<_> = changes.iter().filter(|it| !matches!(it, AttrChange::Mtime(_))).cloned().collect();
+    for index in 0..object.branches.len() {
+        let head = Position { branch: index, depth: object.branches[index].head.depth };
+        if changes.is_empty() || !object.descends(head, seen.position()) {
+            continue;
+        }
+        let branch = &mut object.branches[index];
+        if branch.attrs.uid == owner {
+            branch.attrs.apply_all(&changes);
+        }
+        let depths = branch.fork.map_or(0, |(_, from)| from.depth + 1).max(seen.version.depth)..head.depth;
+        note_late_change(branch, LateChange { depths, owner, changes: changes.clone().into() });
+    }
+    Outcome::ChangedLate
+}
+
+/// A site that goes on changing the version that it shows adds to its one change.
+fn note_late_change(branch: &mut Branch, new: LateChange) {
+    let is_alike = |last: &&mut LateChange| {
+        let changes_owner = last.changes.iter().any(|change| matches!(change, AttrChange::Uid(_)));
+        (&last.depths, last.owner) == (&new.depths, new.owner) && !changes_owner
+    };
+    if let Some(last) = branch.late_changes.last_mut().filter(is_alike) {
+        last.changes.retain(|old| !new.changes.iter().any(|change| change.is_of_same_field(old)));
+        last.changes.extend_from_slice(&new.changes);
+    } else if !new.depths.is_empty() {
+        branch.late_changes.push(new);
+    }
+}

@@ -1,0 +1,17 @@
+//! The names of the small files by which programs say that a document is open, such as `hull.dwl`.
+
+use hawser_model::Name;
+
+/// Those of Office and SolidWorks, of LibreOffice, and of Emacs.
+const PREFIXES: [&[u8]; 3] = [b"~$", b".~lock.", b".#"];
+/// Those of AutoCAD, and of Rhino.
+const SUFFIXES: [&[u8]; 3] = [b".dwl", b".dwl2", b".rhl"];
+
+/// Whether it is a lock file's name, or that of vim's swap file.
+pub fn is_lock_name(name: &Name) -> bool {
+    let name = name.as_bytes();
+    let ends_with =
+        |suffix: &&[u8]| name[name.len().saturating_sub(suffix.len())..].eq_ignore_ascii_case(suffix);
+    let is_swap = matches!(name, [b'.', .., b'.', b's', b'w', b'a'..=b'p']);
+    is_swap || PREFIXES.iter().any(|prefix| name.starts_with(prefix)) || SUFFIXES.iter().any(ends_with)
+}
