@@ -61,11 +61,6 @@ pub trait Cache: Send + Sync {
         Box::pin(async {})
     }
 
-    /// The part of that for which this node's own calls wait too. If the node has no lease, it ends once nothing rests on one.
-    fn recalled(&self) -> Pin<Box<dyn Future<Output = ()> + Send>> {
-        Box::pin(async {})
-    }
-
     /// Whether it has anything that no lease limits. Other nodes' calls then wait for this node even if it is no tenant.
     fn outlasts_leases(&self) -> bool {
         false

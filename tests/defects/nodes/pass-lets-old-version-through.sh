@@ -1,24 +1,19 @@
 #!/bin/bash
 # Harm: wrong answer
 # Needs: one fault
-# Story: A program reads logs so often that they pass the gate. Whoever opens one then must be stopped as ever. And once their node is paused, and another
+# Story: A program reads logs over and over. Whoever opens one then must still be stopped at the gate. And once their node is paused, and another
 #   has added a line, `sendfile` and `copy_file_range` through the first descriptor must not miss it. Would break P8.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen:3
 cat >"$T/story.py" <<'P'
-import fcntl, glob, os, signal, subprocess, sys, threading
+import fcntl, os, signal, subprocess, sys, threading
 node, here, there = int(sys.argv[1]), *sys.argv[2:]
 
 def is_direct(file): return fcntl.fcntl(file, fcntl.F_GETFL) & os.O_DIRECT
 def fail(why): print(why); sys.exit(3)
-threads = [it for it in glob.glob(f"/proc/{node}/task/*") if subprocess.getoutput(f"cat {it}/comm").startswith("fuser")]
-def answers(): return sum(int(open(f"{it}/io").read().split()[7]) for it in threads)
 def read_often(file):
-    while True:
-        before = answers()
-        for _ in range(10): os.pread(file, 100, 0)
-        if answers() - before < 15: return
+    for _ in range(50): os.pread(file, 100, 0)
 
 calls = {"sendfile": lambda file, copy: os.sendfile(copy, file, 6, 100), "copy": lambda file, copy: os.copy_file_range(file, copy, 100, 6)}
 for name, call in calls.items():

@@ -243,11 +243,11 @@ impl fuser::Filesystem for Adapter {
         fh: FileHandle,
         offset: u64,
         size: u32,
-        flags: OpenFlags,
+        _: OpenFlags,
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
-        self.read_file(req, (id, fh), (offset, size), flags, owner, reply)
+        self.read_file(req, (id, fh), (offset, size), owner, reply)
     }
 
     fn write(

@@ -1,4 +1,4 @@
-//! What the kernel may remember: no names, no attributes and no access lists, but for [busy directories'](super::loans). It asks for those each time.
+//! What the kernel may remember: no names, no attributes and no access lists. It asks for those each time.
 //!
 //! It does keep an open file's size and pages, and mappings and `sendfile` use those without asking. So when
 //! the file changes behind the kernel's back, the node *refreshes* it: it looks the file up on its own mount,
@@ -30,16 +30,14 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use super::errands::Errand;
-use super::loans::Loans;
 use super::moves::Mover;
 use super::node_ids::{Directories, REMEMBERED_THREADS};
 use super::notices::Notices;
-use super::passes::Passes;
 use super::vacated::Vacated;
 use crate::file_system::now;
 use crate::open::file::OpenFile;
 use crate::recent::Recent;
-use crate::{Errno, FileSystem, Gate, Metadata, Result};
+use crate::{Errno, FileSystem, Metadata, Result};
 
 /// Well within a lease. A refresh can wait for a page that is being read, and so for any number of things.
 const LONGEST_WAIT: Duration = Duration::from_millis(200);
@@ -62,9 +60,7 @@ pub(super) struct KernelCache {
     /// for any real file, and nobody else knows it.
     secret: String,
     pub mover: Mover,
-    pub loans: Arc<Loans>,
     pub notices: Arc<Notices>,
-    pub passes: Arc<Passes>,
     pub vacated: Arc<Vacated>,
     /// The file that each thread has just found by name, and not opened since.
     pub just_found: Mutex<Recent<u32, Ino>>,
@@ -75,11 +71,9 @@ pub(super) struct KernelCache {
 }
 
 impl KernelCache {
-    pub fn new(fs: FileSystem, gate: Arc<Gate>, mountpoint: &Path) -> Self {
+    pub fn new(fs: FileSystem, mountpoint: &Path) -> Self {
         let secret = format!("{:01$x}", rand::random::<u128>(), MAX_NAME_BYTES + 1);
         let directories = Arc::new(Mutex::new(Directories::new()));
-        let loans = Loans::new(fs.0.site.clone(), directories.clone());
-        let passes = Passes::new(fs.clone(), gate);
         let notices = Notices::new(fs.clone());
         let mover = Mover {
             site: fs.0.site.clone(),
@@ -94,8 +88,6 @@ impl KernelCache {
             runtime: Handle::current(),
             secret,
             mover,
-            loans,
-            passes,
             notices,
             vacated,
             just_found,
@@ -121,10 +113,6 @@ impl KernelCache {
         let is_awaited = file.has_pages.load(Relaxed)
             || file.state.try_lock().is_ok_and(|state| !is_sqlites(&state.item.place.name));
         let ended = is_awaited.then(|| self.begin_refresh());
-        if !is_awaited && file.may_have_pass() {
-            let ended = self.begin_refresh();
-            self.passes.end(&file, || drop(ended));
-        }
         let (mover, notifier) = (self.mover.clone(), self.notifier.get().cloned());
         let refresh =
             Refresh { site: self.fs.0.site.clone(), mover, secret: self.secret.clone(), notifier, file };
@@ -275,7 +263,6 @@ impl Cache for KernelCache {
     }
 
     fn changed(&self, change: &Change) {
-        self.loans.changed(change);
         let files = &self.fs.0.files;
         let Change::Applied(applied) = change else {
             files.all().into_iter().for_each(|file| drop(self.refresh(file)));
@@ -298,12 +285,7 @@ impl Cache for KernelCache {
                 let _ = refresh.changed().await;
             }
         };
-        let recalled = self.loans.recalled();
-        Box::pin(async { _ = tokio::join!(tokio::time::timeout(LONGEST_WAIT, all), recalled) })
-    }
-
-    fn recalled(&self) -> Pin<Box<dyn Future<Output = ()> + Send>> {
-        Box::pin(self.loans.recalled())
+        Box::pin(async { drop(tokio::time::timeout(LONGEST_WAIT, all).await) })
     }
 
     fn outlasts_leases(&self) -> bool {

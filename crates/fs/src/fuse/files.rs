@@ -44,8 +44,7 @@ impl Adapter {
             Ok(opened) => {
                 cache.note_lookup(opened.metadata.ino);
                 let (handle, flags) = (FileHandle(opened.handle.0), convert::open_flags(&opened, access));
-                let created = move || reply.created(&TTL, &attr(&opened.metadata), GENERATION, handle, flags);
-                cache.passes.guard(opened.handle, created)
+                reply.created(&TTL, &attr(&opened.metadata), GENERATION, handle, flags)
             }
             Err(error) => reply.error(errno(error)),
         };
@@ -82,12 +81,11 @@ impl Adapter {
                 opened => opened.map(Some),
             }
         };
-        let passes = self.cache.passes.clone();
         // Dropped when interrupted, or it would go on to truncate a file for a caller that has left.
         self.run(req, Query, work, reply, move |reply, opened| {
             let Some(opened) = opened else { return open_blind(reply) };
             let flags = convert::open_flags(&opened, access);
-            passes.guard(opened.handle, move || reply.opened(FileHandle(opened.handle.0), flags))
+            reply.opened(FileHandle(opened.handle.0), flags)
         })
     }
 
@@ -96,7 +94,6 @@ impl Adapter {
         req: &Request,
         (id, fh): (INodeNo, FileHandle),
         (offset, size): (u64, u32),
-        flags: OpenFlags,
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
@@ -105,15 +102,11 @@ impl Adapter {
         } else if fh == BLIND_HANDLE {
             return reply.fail(Errno::ACCESS);
         }
-        let passes = self.cache.passes.clone();
         let (fs, handle, caller) = (self.fs.clone(), HandleId(fh.0), caller(req));
         // The kernel names an owner only for a read or write that bypasses its cache.
         let work = async move {
             match owner {
-                Some(_) => {
-                    passes.note_read(caller.thread, handle, flags.0 & libc::O_DIRECT != 0).await;
-                    fs.read(handle, offset, size as usize).await
-                }
+                Some(_) => fs.read(handle, offset, size as usize).await,
                 None => fs.read_pages_for(caller, handle, offset, size as usize).await,
             }
         };

@@ -11,14 +11,12 @@ pub(crate) mod errands;
 mod export;
 mod files;
 mod handshake;
-mod loans;
 pub(crate) mod locate;
 mod locks;
 mod moves;
 mod names;
 mod node_ids;
 mod notices;
-pub(crate) mod passes;
 mod replies;
 mod short_reads;
 mod vacated;
@@ -118,7 +116,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     if early.is_some() {
         fs.0.inquiries_go_to.get_or_init(|| gate.clone());
     }
-    let cache = Arc::new(KernelCache::new(fs.clone(), gate.clone(), &mountpoint));
+    let cache = Arc::new(KernelCache::new(fs.clone(), &mountpoint));
     let (ended_sender, ended) = watch::channel(false);
     site.attach(Arc::downgrade(&cache) as Weak<dyn Cache>);
     let (kernel, files) = (Arc::downgrade(&cache), fs.0.files.clone());
@@ -189,8 +187,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         if let Ok(device) = device_of(&mountpoint) {
             fs.0.device.get_or_init(|| device);
             watchdog::start(device.1);
-            cache.notices.start(gate.clone(), cache.loans.clone());
-            cache.loans.start(gate.clone(), session.notifier());
+            cache.notices.start(gate.clone());
             tokio::spawn(guard(gate, device, fs.0.can_bypass.load(Ordering::Relaxed), guarded_sender));
         }
         let setting =

@@ -18,7 +18,6 @@ use super::errands::{Errand, beneath};
 use super::node_ids::{Directories, ino};
 use crate::Gate;
 use crate::callers::process::is_idle;
-use crate::file_system::now;
 
 /// The kernel gets its locks only while no call is changing the old parent. After the quick tries the move is overdue.
 const QUICK_TRIES: usize = 200;
@@ -107,10 +106,9 @@ impl Mover {
         }
         let mover = OnceLock::new();
         let found = look_up(&beneath(&self.mountpoint, &path), |thread| {
-            self.directories.lock().add_mover(*mover.get_or_init(|| thread), id, dir.ino, now())
+            self.directories.lock().add_mover(*mover.get_or_init(|| thread), id, dir.ino)
         });
-        let seen = found.as_ref().ok().map(|it| (it.stx_mtime.tv_sec, it.stx_mtime.tv_nsec));
-        if self.directories.lock().remove_mover(*mover.get()?, seen) {
+        if self.directories.lock().remove_mover(*mover.get()?, found.is_ok()) {
             return Some(true);
         }
         // This node's user may not look there.

@@ -88,12 +88,7 @@ impl Adapter {
             cache.up_to_date(ino(id)).await;
             Ok(fs.metadata_for(caller, metadata))
         };
-        let loans = self.cache.loans.clone();
-        self.run(req, Query, work, reply, move |reply, metadata| {
-            let term =
-                if metadata.kind == Kind::Directory { loans.term_of_attributes(thread, id) } else { TTL };
-            reply.attr(&term, &attr(&metadata))
-        })
+        self.run(req, Query, work, reply, |reply, metadata| reply.attr(&TTL, &attr(&metadata)))
     }
 
     pub fn open_dir(&self, req: &Request, id: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
@@ -269,17 +264,9 @@ pub(super) fn introduce(
         cache.just_found.lock().insert(by.thread, metadata.ino);
         return reply.entry(&TTL, &attr(metadata), GENERATION);
     }
-    let (id, is_new) = directories.lock().found(by.thread, place.clone(), metadata.ino);
-    let term = cache.loans.term_of_name(by.thread, &place, id);
+    let (id, is_new) = directories.lock().found(by.thread, place, metadata.ino);
     cache.note_lookup(ino(id));
-    // The kernel asks again before it shows a stamp to anybody else.
-    let mtime = directories.lock().stamp(by.thread, id).unwrap_or(metadata.mtime);
-    reply.entry_with_ttls(
-        &TTL,
-        &term,
-        &FileAttr { ino: id, ..attr(&Metadata { mtime, ..*metadata }) },
-        GENERATION,
-    );
+    reply.entry(&TTL, &FileAttr { ino: id, ..attr(metadata) }, GENERATION);
     directories.lock().sent(by.thread, id);
     // It may have moved since it was found.
     if is_new {

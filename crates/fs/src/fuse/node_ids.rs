@@ -12,7 +12,6 @@
 //!
 //! The kernel looks up the names of a `rename` or `rmdir` in the calling thread, with their directories locked.
 //! So it acts on the last answers that this thread had for them, whatever other threads have been told since.
-//! For a name that is [lent](super::loans) it may not ask, so a later loan counts instead.
 //!
 //! A process may stand in a directory that has moved, and the kernel answers `..` by itself. So the node has the
 //! kernel [move](super::moves) the old id too.
@@ -21,7 +20,6 @@ use std::collections::HashMap;
 use std::time::Instant;
 
 use fuser::INodeNo;
-use hawser_model::Time;
 use hawser_tree::Ino;
 
 use crate::recent::Recent;
@@ -62,19 +60,6 @@ pub(super) struct Directories {
     refused: Recent<u32, (Place, usize)>,
     /// By the thread of this node's that makes it.
     movers: HashMap<u32, Move>,
-    /// What was last lent at each place.
-    lent: Recent<Place, Lent>,
-    last_lent: Option<Place>,
-    /// How many loans there have been.
-    loans: u64,
-}
-
-struct Lent {
-    id: INodeNo,
-    /// How many loans came before it.
-    number: u64,
-    /// The kernel has surely taken it.
-    is_taken: bool,
 }
 
 /// One try to have the kernel move an id.
@@ -84,8 +69,6 @@ struct Move {
     dir: Ino,
     /// Where the last lookup has found it.
     parent: Option<INodeNo>,
-    /// The time that the answers with this id claim for it. The mover sees that only if the kernel has used one.
-    stamp: Time,
 }
 
 struct Known {
@@ -95,7 +78,7 @@ struct Known {
     state: State,
     /// The site may have moved it already, and the kernel is about to.
     is_being_renamed: bool,
-    /// A call may or may not have moved or removed it. It serves those who have it, but is not given out again.
+    /// A hidden thread's call may have moved or removed it. It serves those who have it, but is not given out again.
     is_in_doubt: bool,
 }
 
@@ -114,15 +97,13 @@ enum State {
 pub(super) struct Answer {
     /// `None` if it was no directory.
     pub id: Option<INodeNo>,
-    /// It may have been any of these: hidden threads cannot be told apart, and a loan may be on its way.
-    doubtful: Vec<INodeNo>,
-    /// How many loans came before it.
-    loans: u64,
+    /// Hidden threads cannot be told apart, so it may have been any of these instead.
+    earlier: Vec<INodeNo>,
 }
 
 impl Answer {
     pub fn ids(&self) -> impl Iterator<Item = INodeNo> {
-        self.id.into_iter().chain(self.doubtful.iter().copied())
+        self.id.into_iter().chain(self.earlier.iter().copied())
     }
 }
 
@@ -135,9 +116,6 @@ impl Directories {
             under_way,
             refused: Recent::new(REMEMBERED_THREADS),
             movers: HashMap::new(),
-            lent: Recent::new(REMEMBERED_ANSWERS),
-            last_lent: None,
-            loans: 0,
         }
     }
 
@@ -182,10 +160,10 @@ impl Directories {
             self.refused.insert(thread, (target, lookups + 1));
         }
         let last = self.answers.remove(&key).filter(|_| thread == HIDDEN_THREAD).unwrap_or_default();
-        let earlier = last.doubtful.into_iter().chain(last.id);
+        let earlier = last.earlier.into_iter().chain(last.id);
         let earlier = earlier.filter(|other| Some(*other) != id && self.state(*other) == Some(state));
-        let answer = Answer { id, doubtful: earlier.collect(), loans: self.loans };
-        if answer.ids().next().is_some() || self.lent.get(&key.1).is_some() {
+        let answer = Answer { id, earlier: earlier.collect() };
+        if answer != Answer::default() {
             self.answers.insert(key, answer);
         }
     }
@@ -195,30 +173,6 @@ impl Directories {
         if self.under_way.get(&thread) == Some(&(id, None)) {
             self.under_way.insert(thread, (id, Some(Instant::now())));
         }
-    }
-
-    /// The keeper is being lent `id` at `place`.
-    pub fn note_loan(&mut self, place: Place, id: INodeNo) {
-        let lent = Lent { id, number: self.loans, is_taken: false };
-        self.lent.insert(self.last_lent.insert(place).clone(), lent);
-        self.loans += 1;
-    }
-
-    /// The keeper has gone on to `id`. It could not have, if a `rename` or `rmdir` had just found something else at that place.
-    pub fn confirm_loan(&mut self, id: INodeNo) {
-        if let Some(lent) = self.last_lent.take().and_then(|place| self.lent.get_mut(&place)) {
-            lent.is_taken |= lent.id == id;
-        }
-    }
-
-    /// Whether the kernel has `dir` only as removed, or in a `rename` or `rmdir` that is under way.
-    pub fn is_going(&self, dir: Ino) -> bool {
-        self.ids.get(&dir).into_iter().flatten().all(|it| it.is_being_renamed || it.state == State::GivenUp)
-    }
-
-    /// Its name is then not lent, since a mover's lookups would follow the loan.
-    pub fn is_being_moved(&self, dir: Ino) -> bool {
-        self.ids.get(&dir).into_iter().flatten().any(|it| matches!(it.state, State::Moving { .. }))
     }
 
     /// `thread` has gone on from its last lookup.
@@ -235,13 +189,7 @@ impl Directories {
     /// What the kernel acts on in the `rename` or `rmdir` that `thread` has just asked for. [`Self::end_change`] must follow.
     pub fn begin_change(&mut self, thread: u32, place: &Place) -> Answer {
         self.heard_from(thread);
-        let mut answer = self.answers.remove(&(thread, place.clone())).unwrap_or_default();
-        if let Some(lent) = self.lent.get(place).filter(|lent| answer.loans <= lent.number) {
-            match answer.id.filter(|own| *own != lent.id && !lent.is_taken) {
-                Some(own) => answer.doubtful.extend([own, lent.id]),
-                None => answer.id = Some(lent.id),
-            }
-        }
+        let answer = self.answers.remove(&(thread, place.clone())).unwrap_or_default();
         answer.id.and_then(|id| self.known(id)).into_iter().for_each(|known| known.is_being_renamed = true);
         answer
     }
@@ -249,7 +197,7 @@ impl Directories {
     /// The kernel is about to be told how that call went.
     pub fn end_change(&mut self, answer: &Answer, outcome: Outcome) {
         if outcome != Outcome::Unchanged {
-            for id in &answer.doubtful {
+            for id in &answer.earlier {
                 self.known(*id).into_iter().for_each(|known| known.is_in_doubt = true);
             }
             // The kernel may undo a move that the node has just had it make.
@@ -310,22 +258,14 @@ impl Directories {
     }
 
     /// From now on, `thread` finds `dir` under this id.
-    pub fn add_mover(&mut self, thread: u32, id: INodeNo, dir: Ino, stamp: Time) {
-        self.movers.insert(thread, Move { id, dir, parent: None, stamp });
+    pub fn add_mover(&mut self, thread: u32, id: INodeNo, dir: Ino) {
+        self.movers.insert(thread, Move { id, dir, parent: None });
     }
 
-    /// The time to claim for `id` in an answer to `thread`, if that is moving it.
-    pub fn stamp(&self, thread: u32, id: INodeNo) -> Option<Time> {
-        self.movers.get(&thread).filter(|it| it.id == id).map(|it| it.stamp)
-    }
-
-    /// Returns whether the id is at rest again, as it is if the thread's call ended at it, and so has `seen` its stamp.
-    ///
-    /// That it was the last answer proves nothing: the kernel may have dropped that, and then followed a loan.
-    pub fn remove_mover(&mut self, thread: u32, seen: Option<(i64, u32)>) -> bool {
-        let ended = self.movers.remove(&thread).filter(|it| Some(it.stamp.parts()) == seen);
-        let Some(Move { id, parent: Some(parent), .. }) = ended else { return false };
-        let known = self.known(id).filter(|known| matches!(known.state, State::Moving { .. }));
+    /// Returns whether the id is at rest again, as it is if the thread's call `succeeded` and ended at it.
+    pub fn remove_mover(&mut self, thread: u32, succeeded: bool) -> bool {
+        let Some(Move { id, parent: Some(parent), .. }) = self.movers.remove(&thread) else { return false };
+        let known = self.known(id).filter(|known| succeeded && matches!(known.state, State::Moving { .. }));
         known.map(|known| known.state = State::Under(parent)).is_some()
     }
 
@@ -375,7 +315,6 @@ pub(super) enum Outcome {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::file_system::now;
 
     const DIR: Ino = Ino(9);
     const FIRST: INodeNo = INodeNo(9);
@@ -414,18 +353,6 @@ mod tests {
     }
 
     #[test]
-    fn a_removal_without_a_lookup_takes_what_is_lent() {
-        let mut directories = Directories::new();
-        directories.found(1, place(1, "a"), Ino(8));
-        directories.found(2, place(1, "a"), DIR);
-        directories.note_loan(place(1, "a"), FIRST);
-        directories.confirm_loan(FIRST);
-        assert_eq!(directories.begin_change(1, &place(1, "a")).id, Some(FIRST));
-        directories.found_none(1, place(1, "a"));
-        assert_eq!(directories.begin_change(1, &place(1, "a")).id, None);
-    }
-
-    #[test]
     fn a_removal_takes_what_its_own_thread_found_whatever_others_have_been_told() {
         for (caller, other) in [(1, 2), (HIDDEN_THREAD, HIDDEN_THREAD)] {
             let mut directories = Directories::new();
@@ -445,13 +372,12 @@ mod tests {
             assert!(directories.begin_move(FIRST, INodeNo(1)));
             assert_eq!(directories.under_way(FIRST).len(), 1);
             assert_ne!(directories.found(2, place(1, "a"), DIR).0, FIRST);
-            let stamp = now();
-            directories.add_mover(7, FIRST, DIR, stamp);
+            directories.add_mover(7, FIRST, DIR);
             assert_eq!(directories.found(7, place(2, "b"), DIR).0, FIRST);
             change(&mut directories, 1, place(1, "a"), between);
             assert!(directories.under_way(FIRST).is_empty());
             let is_back = between == Outcome::Unchanged;
-            assert_eq!(directories.remove_mover(7, Some(stamp.parts())), is_back);
+            assert_eq!(directories.remove_mover(7, true), is_back);
             assert_eq!(directories.found(2, place(2, "b"), DIR).0 == FIRST, is_back);
         }
     }
@@ -471,45 +397,9 @@ mod tests {
         let mut directories = Directories::new();
         directories.found(1, place(1, "a"), DIR);
         directories.begin_move(FIRST, INodeNo(1));
-        let stamp = now();
-        directories.add_mover(7, FIRST, DIR, stamp);
+        directories.add_mover(7, FIRST, DIR);
         directories.found(7, place(2, "b"), DIR);
         directories.found(7, place(2, "b"), Ino(10));
-        assert!(!directories.remove_mover(7, Some(stamp.parts())) && directories.is_to_be_moved(FIRST));
-    }
-
-    #[test]
-    fn a_move_whose_call_ended_at_a_loan_has_not_happened() {
-        let (mut directories, stamp) = (Directories::new(), now());
-        directories.found(1, place(1, "a"), DIR);
-        directories.begin_move(FIRST, INodeNo(1));
-        directories.add_mover(7, FIRST, DIR, stamp);
-        directories.found(7, place(2, "b"), DIR);
-        let lent = directories.found(2, place(2, "b"), DIR).0;
-        assert_eq!([directories.stamp(7, FIRST), directories.stamp(2, lent)], [Some(stamp), None]);
-        assert!(!directories.remove_mover(7, Some((1, 0))) && directories.is_being_moved(DIR));
-    }
-
-    #[test]
-    fn a_loan_still_counts_though_another_thread_has_been_told_otherwise() {
-        let mut directories = Directories::new();
-        directories.found(2, place(1, "a"), DIR);
-        directories.note_loan(place(1, "a"), FIRST);
-        directories.confirm_loan(FIRST);
-        directories.found(3, place(1, "a"), Ino(8));
-        assert_eq!(directories.begin_change(1, &place(1, "a")).id, Some(FIRST));
-    }
-
-    #[test]
-    fn neither_id_is_given_out_again_if_a_move_may_have_followed_a_loan() {
-        let mut directories = Directories::new();
-        let own = directories.found(1, place(1, "a"), Ino(8)).0;
-        directories.found(2, place(1, "a"), DIR);
-        directories.note_loan(place(1, "a"), FIRST);
-        change(&mut directories, 1, place(1, "a"), Outcome::MovedTo(INodeNo(2)));
-        for parent in [1, 2] {
-            assert_ne!(directories.found(1, place(parent, "b"), Ino(8)).0, own);
-            assert_ne!(directories.found(1, place(parent, "c"), DIR).0, FIRST);
-        }
+        assert!(!directories.remove_mover(7, true) && directories.is_to_be_moved(FIRST));
     }
 }

@@ -18,7 +18,6 @@ use hawser_tree::{At, Event, Ino};
 use parking_lot::Mutex;
 
 use super::convert::made_up;
-use super::loans::Loans;
 use super::node_ids::{BY_NUMBER, ino};
 use crate::gate::herald::News;
 use crate::{FileSystem, Gate, HandleId};
@@ -51,14 +50,13 @@ impl Notices {
     }
 
     /// It blocks.
-    pub fn start(self: &Arc<Self>, gate: Arc<Gate>, loans: Arc<Loans>) {
+    pub fn start(self: &Arc<Self>, gate: Arc<Gate>) {
         let Some(herald) = gate.start_herald() else { return };
         let ((sender, batches), notices) =
             (mpsc::sync_channel::<Batch>(QUEUED_BATCHES), Arc::downgrade(self));
         let mut phantoms = (1..PHANTOMS).cycle().map(|count| INodeNo(BY_NUMBER.0 - count));
         let tell = move || {
             for (batch, notices) in batches.iter().map_while(|batch| Some((batch, notices.upgrade()?))) {
-                thread::sleep(loans.old_names_last());
                 for ((at, news), phantom) in notices.news_in(batch).into_iter().zip(&mut phantoms) {
                     let Some(path) = notices.fs.0.site.view().tree().path(at.dir) else { continue };
                     *notices.current.lock() = Some((at.clone(), news, phantom));

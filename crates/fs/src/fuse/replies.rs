@@ -10,7 +10,7 @@ use fuser::{
 use super::convert::{attr, errno};
 use crate::{Errno, Metadata};
 
-/// The timeout of every name and attribute that is not [lent](super::loans).
+/// The timeout of every name and attribute.
 pub(super) const TTL: Duration = Duration::ZERO;
 /// A site never reuses an inode number.
 pub(super) const GENERATION: Generation = Generation(0);

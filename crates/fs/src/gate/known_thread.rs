@@ -1,7 +1,4 @@
 //! A thread of the gate's whose requests the node answers differently. It lasts as long as the gate, so no program gets its number.
-//!
-//! There are two: the [herald](super::herald), and the *keeper*, through which the kernel is [lent](crate::fuse) directories.
-//! A loan's timer starts only when the thread that asked for it runs again, so there is no keeper unless it may [`hurry`].
 
 use std::sync::mpsc;
 use std::thread;
@@ -14,16 +11,15 @@ pub(super) struct KnownThread {
 }
 
 impl KnownThread {
-    /// `None` unless `prepare` succeeds on it.
-    pub fn start(name: &str, prepare: fn() -> bool) -> Option<Self> {
+    pub fn start(name: &str) -> Option<Self> {
         let (started, has_started) = mpsc::channel();
         let (work, wanted) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
         let serve = move || {
-            let _ = started.send(prepare().then(|| gettid().as_raw_nonzero().get() as u32));
+            let _ = started.send(gettid().as_raw_nonzero().get() as u32);
             wanted.iter().for_each(|work| work());
         };
         thread::Builder::new().name(name.into()).spawn(serve).ok()?;
-        Some(Self { id: has_started.recv().ok()??, work })
+        Some(Self { id: has_started.recv().ok()?, work })
     }
 
     pub fn run<T: Send + 'static>(&self, work: impl FnOnce() -> Option<T> + Send + 'static) -> Option<T> {
@@ -31,9 +27,4 @@ impl KnownThread {
         self.work.send(Box::new(move || drop(done.send(work())))).ok()?;
         is_done.recv().ok()?
     }
-}
-
-/// Gives the calling thread the highest priority, if it may.
-pub(super) fn hurry() -> bool {
-    rustix::process::setpriority_process(Some(gettid()), -20).is_ok()
 }

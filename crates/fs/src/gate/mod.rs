@@ -2,7 +2,7 @@
 //!
 //! It [stops the reads](reads) that the kernel would answer by itself. And for a node that has given up root, it
 //! answers [inquiries](Inquiry) about the programs that use the mount, and runs the [errands](Errand) that the node's user may not.
-//! It also has [the keeper and the herald](known_thread), and the [stand-ins](stand_ins) for other nodes' locks.
+//! It also has the [herald], and the [stand-ins](stand_ins) for other nodes' locks.
 
 mod alarm;
 mod copies;
@@ -20,20 +20,18 @@ use std::process::{ChildStdin, Command, Stdio};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
-use std::time::Duration;
 
 use hawser_model::{Name, codec};
 use hawser_tree::{At, Ino};
 use nix::sys::signal::{SigSet, Signal};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-use rustix::time::{ClockId, clock_gettime};
+use rustix::fs::{AtFlags, StatxFlags, statx};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use self::herald::News;
-use self::known_thread::{KnownThread, hurry};
+use self::known_thread::KnownThread;
 use self::reads::Reads;
 use self::stand_ins::StandIns;
 use crate::Errno;
@@ -59,15 +57,6 @@ enum Request {
     /// The reply is `Option<Permit>`.
     Limit(Vec<Name>, Ino, Permit),
     /// The reply is `Option<u32>`, with its thread.
-    StartKeeper,
-    Visit(Vec<Name>),
-    Pass {
-        thread: u32,
-        file: Ino,
-        until: Option<Duration>,
-    },
-    EndPasses,
-    /// As for the keeper.
     StartHerald,
     ActOut(Vec<Name>, At, News),
 }
@@ -133,26 +122,6 @@ impl Gate {
         self.ask(&Request::Limit(path, dir, permit))?
     }
 
-    /// Returns the keeper's thread, if there can be one. It blocks.
-    pub(crate) fn start_keeper(&self) -> Option<u32> {
-        self.ask(&Request::StartKeeper)?
-    }
-
-    /// Has the keeper ask for a directory's name and attributes, and blocks until the kernel has acted on the answers.
-    pub(crate) fn visit(&self, path: Vec<Name>) {
-        self.ask::<()>(&Request::Visit(path));
-    }
-
-    /// See [`Reads::pass`]. It blocks.
-    pub(crate) fn pass(&self, thread: u32, file: Ino, until: Option<Duration>) {
-        self.ask::<()>(&Request::Pass { thread, file, until });
-    }
-
-    /// It blocks.
-    pub(crate) fn end_passes(&self) {
-        self.ask::<()>(&Request::EndPasses);
-    }
-
     /// Returns the [herald]'s thread. It blocks.
     pub(crate) fn start_herald(&self) -> Option<u32> {
         self.ask(&Request::StartHerald)?
@@ -205,14 +174,12 @@ struct Duties {
     device: OnceLock<Device>,
     reads: OnceLock<Arc<Reads>>,
     stand_ins: StandIns,
-    keeper: OnceLock<Option<KnownThread>>,
     herald: OnceLock<Option<KnownThread>>,
 }
 
 impl Duties {
     fn answer(&self, request: Request) -> Vec<u8> {
-        let keeper = || self.keeper.get_or_init(|| KnownThread::start("keeper", hurry)).as_ref();
-        let herald = || self.herald.get_or_init(|| KnownThread::start("herald", || true)).as_ref();
+        let herald = || self.herald.get_or_init(|| KnownThread::start("herald")).as_ref();
         match request {
             Request::Guard { device, may_bypass } => {
                 self.device.get_or_init(|| device);
@@ -230,23 +197,6 @@ impl Duties {
                 let limit = |device: &Device| self.stand_ins.limit(&path, *device, dir, permit).ok();
                 codec::encode(&self.device.get().and_then(limit))
             }
-            Request::Pass { thread, file, until } => {
-                // Failing that, reads are stopped as before.
-                self.reads.get().and_then(|reads| reads.pass(thread, file, until));
-                codec::encode(&())
-            }
-            Request::EndPasses => {
-                self.reads.get().inspect(|reads| reads.end_passes());
-                codec::encode(&())
-            }
-            Request::StartKeeper => codec::encode(&keeper().map(|keeper| keeper.id)),
-            Request::Visit(path) => {
-                let how = AtFlags::STATX_FORCE_SYNC | AtFlags::SYMLINK_NOFOLLOW | AtFlags::NO_AUTOMOUNT;
-                let path = beneath(&self.mountpoint, &path);
-                // The node knows what it has answered.
-                keeper().and_then(|it| it.run(move || statx(CWD, path, how, StatxFlags::BASIC_STATS).ok()));
-                codec::encode(&())
-            }
             Request::StartHerald => codec::encode(&herald().map(|herald| herald.id)),
             Request::ActOut(path, at, news) => {
                 let (path, device) = (beneath(&self.mountpoint, &path), self.device.get().copied());
@@ -255,11 +205,6 @@ impl Duties {
             }
         }
     }
-}
-
-/// A clock that the node and its gate share.
-pub(crate) fn since_boot() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().expect("the machine has booted")
 }
 
 fn send(to: &mut impl Write, id: u64, message: Vec<u8>) -> io::Result<()> {

@@ -7,8 +7,6 @@
 //!
 //! That is not enough while the file changes: the kernel takes the size and the pages at different moments, and can
 //! send zeros that no version had. So the gate also sets `O_DIRECT` on the descriptor, which keeps such a call from both.
-//!
-//! `fanotify` cannot tell those calls from a plain `read`. So a file that is being read may get a [pass](Reads::pass).
 
 use std::mem::offset_of;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
@@ -18,7 +16,6 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::{fs, io, ptr, thread};
 
-use hawser_tree::Ino;
 use libc::fanotify_event_metadata as Event;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::fanotify::{
@@ -29,8 +26,7 @@ use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags, StatxFlags, fadvise, fcntl_
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::copies::{offset_of_copy, repeat_if_empty};
-use super::known_thread::hurry;
-use super::{Device, alarm, identity, since_boot};
+use super::{Device, alarm, identity};
 use crate::Errno;
 use crate::callers::process::Process;
 use crate::callers::system_call::SystemCall;
@@ -66,8 +62,6 @@ pub(super) struct Reads {
     crew: Crew,
     spare_threads: AtomicUsize,
     being_taken: AtomicUsize,
-    /// When all passes were last ended, by [`since_boot`].
-    passes_ended: Mutex<Duration>,
 }
 
 /// On return it guards every file that is opened on the mount.
@@ -84,49 +78,15 @@ pub(super) fn guard(mountpoint: &Path, device: Device, may_bypass: bool) -> io::
     let stopped = Fanotify::init(how, EventFFlags::O_RDONLY | EventFFlags::O_LARGEFILE)?;
     let whole = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM;
     stopped.mark(whole, MaskFlags::FAN_ACCESS_PERM, CWD, Some(&path))?;
-    let (crew, (turn, spare_threads, being_taken, passes_ended)) =
-        (Crew::new(stopped.as_fd(), 0)?, Default::default());
-    let reads =
-        Arc::new(Reads { device, stopped, may_bypass, turn, crew, spare_threads, being_taken, passes_ended });
+    let (crew, (turn, spare_threads, being_taken)) = (Crew::new(stopped.as_fd(), 0)?, Default::default());
+    let reads = Arc::new(Reads { device, stopped, may_bypass, turn, crew, spare_threads, being_taken });
     reads.add_thread().map(|()| reads)
 }
 
 impl Reads {
-    /// Sets `O_DIRECT` on the descriptor through which `thread` is reading `file`, and stops no read of that file `until` then.
-    pub fn pass(self: &Arc<Self>, thread: u32, file: Ino, until: Option<Duration>) -> Option<()> {
-        let call = SystemCall::of(thread).filter(|call| PLAIN_READS.contains(&call.number))?;
-        let source = borrow(Process::of_thread(thread)?.pid() as i32, call.arguments[0] as i32).ok()?;
-        identity(&source, "").ok().filter(|found| *found == (self.device, file.0))?;
-        bypass_cache(source.as_fd()).ok()?;
-        let (until, reads) = (until?, self.clone());
-        catch_up(source.as_fd()).ok()?;
-        let how = MarkFlags::FAN_MARK_ADD
-            | MarkFlags::FAN_MARK_IGNORED_MASK
-            | MarkFlags::FAN_MARK_IGNORED_SURV_MODIFY;
-        self.stopped.mark(how, MaskFlags::FAN_ACCESS_PERM, &source, None::<&str>).ok()?;
-        let began = since_boot();
-        let end_in_time = move || {
-            hurry();
-            thread::sleep(until.saturating_sub(since_boot()));
-            if *reads.passes_ended.lock() <= began {
-                reads.end_passes();
-            }
-        };
-        thread::Builder::new().spawn(end_in_time).inspect_err(|_| self.end_passes()).ok().map(drop)
-    }
-
-    /// To end only one, the kernel would ask the node whether the gate may read that file.
-    pub fn end_passes(&self) {
-        let mut ended = self.passes_ended.lock();
-        *ended = since_boot();
-        let flush = self.stopped.mark(MarkFlags::FAN_MARK_FLUSH, MaskFlags::empty(), CWD, None::<&str>);
-        flush.expect("it needs nothing but the group");
-    }
-
     /// For when the node has ended. Reads go on waiting until the gate ends too, and must then find no pages.
     /// Nor must a mapping, which would go on showing them after other nodes' saves.
     pub fn drop_all_pages(&self) -> io::Result<()> {
-        self.end_passes();
         let device = self.device;
         let (done, is_done) = mpsc::channel();
         thread::spawn(move || done.send(descriptors().filter_map(|it| drop_pages(it, device).ok()).count()));

@@ -12,7 +12,6 @@ use tokio::sync::{Mutex, RwLock, watch};
 
 use crate::editors::Editor;
 use crate::file_system::now;
-use crate::fuse::passes::Pass;
 use crate::locks::lost::{Maker, Program};
 use crate::open::appends::HalfAppended;
 use crate::open::held_save::HeldSave;
@@ -43,7 +42,6 @@ pub(crate) struct OpenFile {
     pub releasing: RwLock<()>,
     /// Held while the kernel is being brought up to date with it.
     pub refreshing: Mutex<()>,
-    pub pass: Arc<Mutex<Pass>>,
     /// The kernel has read pages of it into its cache.
     pub has_pages: AtomicBool,
     /// Each is closed when such a read ends.
@@ -219,7 +217,6 @@ impl OpenFile {
             maker: Default::default(),
             releasing: RwLock::new(()),
             refreshing: Mutex::new(()),
-            pass: Arc::default(),
             has_pages: has_pages.into(),
             page_reads: Default::default(),
             is_database: false.into(),

@@ -78,8 +78,6 @@ pub(crate) struct Handle {
     pub(super) unread_bytes: AtomicU64,
     /// Its reads and writes go past the kernel's cache of pages.
     pub bypasses_cache: bool,
-    /// It had `O_DIRECT` at its last read.
-    pub is_direct: AtomicBool,
     pub(super) run: Mutex<Run>,
     pub(super) has_written: AtomicBool,
     /// Its last edit has emptied the file.

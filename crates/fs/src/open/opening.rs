@@ -171,7 +171,6 @@ impl FileSystem {
             document,
             unread_bytes: if unread { state.size() } else { 0 }.into(),
             bypasses_cache: self.bypasses_cache(access),
-            is_direct: false.into(),
             run: Mutex::default(),
             has_written: false.into(),
             has_just_emptied: false.into(),

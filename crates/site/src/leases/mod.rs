@@ -166,13 +166,6 @@ impl Site {
             self.wait_for(*tenancy, position, asked, PATIENCE.max(call_time * 2))
         });
         let _ = timeout(LEASE, join(join_all(others), bystanders)).await;
-        self.wait_for_own_cache().await;
-    }
-
-    async fn wait_for_own_cache(&self) {
-        if let Some(recalled) = self.0.published.cache().map(|cache| cache.recalled()) {
-            recalled.await;
-        }
     }
 
     async fn wait_for_bystander(&self, node: NodeId, position: Position) {
@@ -306,7 +299,6 @@ impl Site {
     /// Spares writers the wait for a lease that nothing uses. [`Self::keep_lease`] must not be running.
     pub(crate) async fn give_up_lease(&self) {
         *self.0.leases.expiry.lock() = Duration::ZERO;
-        self.wait_for_own_cache().await;
         self.submit(Order::Lease(Step::Leave)).await;
     }
 
