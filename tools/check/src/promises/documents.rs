@@ -96,6 +96,27 @@ fn beside(evidence: &Evidence, saved: Saved, look: Look) -> bool {
     saved.call.site() == look.call.site() && evidence.overlap(saved.call, look.call)
 }
 
+/// Whether `saved` can have taken effect in the middle of this read, though its call had failed before.
+///
+/// A node can die after it has passed a `close` or `fsync` on, and the site then applies that when it can. That happens once:
+/// not after the reader's node has shown it, or torn a read, and not after another save has returned.
+fn lands_during(evidence: &Evidence, saved: Saved, look: Look) -> bool {
+    let is_between = |call: &Call| saved.call.end < call.start && evidence.before(call.end, look.call.start);
+    let settles_it = |call: &Call| match call.outcome {
+        Outcome::Saw(Seen::Whole(version)) if call.node == look.call.node => version == saved.save.version,
+        Outcome::Saw(Seen::Torn(_)) => call.node == look.call.node,
+        _ => matches!(call.op, Op::Save(_)) && call.site() == look.call.site() && call.acknowledged(),
+    };
+    saved.save.pattern.in_place()
+        && saved.lost_its_mount_in(&["close", "fsync"])
+        && matches!(look.call.op, Op::Read(_))
+        && saved.call.site() == look.call.site()
+        && !evidence
+            .calls
+            .iter()
+            .any(|call| is_between(call) && settles_it(call) && call.op.path() == look.path)
+}
+
 /// Whether `saved` can account for what was seen.
 fn explains(evidence: &Evidence, saved: Saved, look: Look) -> bool {
     let (save, beside) = (saved.save, beside(evidence, saved, look));
@@ -141,7 +162,9 @@ fn explains(evidence: &Evidence, saved: Saved, look: Look) -> bool {
             Seen::Missing => save.pattern.vacates() && (beside || saved.came_apart() || is_half_restored()),
             Seen::Empty | Seen::Size(0) => being_written || left_empty || saved.cut_short(),
             Seen::Torn(version) => {
-                being_written || (set_aside || is_partial) && version == Some(save.version)
+                being_written
+                    || (set_aside || is_partial) && version == Some(save.version)
+                    || version.is_some_and(|it| it != save.version) && lands_during(evidence, saved, look)
             }
             Seen::Size(len) => being_written || is_partial || len == save.len,
         }

@@ -47,12 +47,14 @@ impl Saved<'_> {
             && !self.call.acknowledged()
             && !matches!(&self.call.outcome, Outcome::Failed(error) if error.text.starts_with("stat"))
             && !self.found_no_room("open")
-            || matches!(self.save.pattern, Pattern::Vim | Pattern::Patch) && self.lost_its_mount_in_a_write()
+            || matches!(self.save.pattern, Pattern::Vim | Pattern::Patch)
+                && self.lost_its_mount_in(&["write"])
     }
 
-    fn lost_its_mount_in_a_write(&self) -> bool {
+    /// Whether its node ended during one of these steps.
+    pub fn lost_its_mount_in(&self, steps: &[&str]) -> bool {
         matches!(&self.call.outcome, Outcome::Failed(error)
-            if error.is(&[Errno::CONNABORTED, Errno::NOTCONN]) && error.text.starts_with("write"))
+            if error.is(&[Errno::CONNABORTED, Errno::NOTCONN]) && steps.iter().any(|step| error.text.starts_with(step)))
     }
 
     /// Whether a full disk refused a write to its new file, after which its `close` saved the others.
@@ -380,7 +382,9 @@ impl<'a> Evidence<'a> {
                 && fault.began <= call.end
                 && call.start <= fault.in_force
         };
-        save.pattern == Pattern::Create && saved.lost_its_mount_in_a_write() && self.faults().iter().any(met)
+        save.pattern == Pattern::Create
+            && saved.lost_its_mount_in(&["write"])
+            && self.faults().iter().any(met)
     }
 
     /// The first save of a file that came apart with its name vacant. It is then a delete and a new file,

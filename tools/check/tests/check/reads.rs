@@ -3,6 +3,7 @@
 use hawser_check::history::Pattern::*;
 use hawser_check::history::*;
 use hawser_check::promises::Promise::*;
+use rustix::io::Errno;
 
 use crate::story::*;
 
@@ -49,6 +50,36 @@ fn a_save_in_progress_shows_only_at_its_own_site() {
         only_if_guilty(WholeVersions, |story, guilty| {
             story.save_own_twice(pattern);
             story.read(5.05, if guilty { "shore-1" } else { "ship-1" }, OWN, passing);
+        });
+    }
+}
+
+#[test]
+fn a_save_whose_node_died_in_its_close_may_tear_one_read_at_its_own_site() {
+    let torn = Seen::Torn(Some(Version(1)));
+    for flaw in
+        ["elsewhere", "shown before", "torn before", "saved since", "replaced", "acknowledged", "refused"]
+    {
+        only_if_guilty(WholeVersions, |story, guilty| {
+            let has = |it| guilty && flaw == it;
+            story.fault(FaultKind::FullDisk, &["ship-1"], 4.9, 5.2);
+            let save = story.save_own_twice(if has("replaced") { Replace } else { Truncate });
+            let errno = if has("refused") { Errno::NOSPC } else { Errno::CONNABORTED };
+            if !has("acknowledged") {
+                let error = Error::from(std::io::Error::from(errno));
+                save.outcome = Outcome::Failed(error.during("close"));
+            }
+            let earlier = if has("torn before") {
+                torn
+            } else {
+                whole(1 + u64::from(has("shown before") || has("acknowledged")))
+            };
+            story.read(5.5, "ship-2", OWN, earlier);
+            if has("saved since") {
+                story.save(5.7, "ship-1", OWN, 3, Some(1), Truncate);
+                story.ends_with(OWN, 3);
+            }
+            story.read(6.0, if has("elsewhere") { "shore-1" } else { "ship-2" }, OWN, torn);
         });
     }
 }
