@@ -80,9 +80,11 @@ fn a_version_rename_or_delete_stays_incoming_until_the_holder_lets_go() {
     lab.wait("shore", &[], Duration::from_secs(180)).unwrap();
     let committed = lab.status("shore").unwrap().committed_csn;
     eventually("reclaiming", || {
+        // An idle fleet keeps the commits that only acknowledge others.
+        sh(&shore, "touch .; sleep 0.3");
         let site: Value =
             serde_json::from_slice(&lab.hawser("vessel", &["status", "--json"]).unwrap().stdout).unwrap();
-        site["truncated_csn"].as_u64() >= Some(committed.saturating_sub(2))
+        site["truncated_csn"].as_u64() >= Some(committed)
     });
     assert_eq!(sh(&vessel, "cat saved-posix d/deleted-ofd deleted-flock"), "oldoldold");
 
