@@ -71,6 +71,7 @@ pub struct Lab {
     workspace: Workspace,
     janitor: Child,
     keep_logs: AtomicBool,
+    _places: Vec<fs::File>,
 }
 
 impl Lab {
@@ -87,6 +88,9 @@ impl Lab {
         let launcher = Launcher::start();
         let workspace = Workspace::claim(options.dir.as_deref(), &launcher)?;
         let network = network_if_permitted(topology, &options);
+        let nodes = topology.sites.iter().map(|site| site.nodes + site.spares).sum();
+        // Only root has a network, or may use fanotify.
+        let _places = if network.is_some() { crate::budget::take(nodes)? } else { Vec::new() };
         let machines = network.iter().flat_map(|network| &network.machines);
         let mut namespaces: Vec<_> = machines.map(|machine| machine.namespace.path()).collect();
         namespaces.extend(network.iter().map(|network| network.switches.path()));
@@ -106,6 +110,7 @@ impl Lab {
             workspace,
             janitor,
             keep_logs,
+            _places,
         };
         if let Some(network) = &lab.network {
             network.connect(&lab.launcher)?;

@@ -70,7 +70,12 @@ impl Launcher {
     /// Runs a process to its end. Many can run at once.
     pub fn output(&self, mut command: Command) -> Result<Output> {
         self.submit(describe(&command), move |_, reply| {
-            thread::spawn(move || reply.send(command.stdin(Stdio::null()).output()));
+            // A panic here would end the launcher, and with it the whole lab.
+            let refusal = reply.clone();
+            let run = move || reply.send(command.stdin(Stdio::null()).output());
+            if let Err(error) = thread::Builder::new().spawn(run) {
+                let _ = refusal.send(Err(error));
+            }
         })
     }
 

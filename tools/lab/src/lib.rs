@@ -21,6 +21,7 @@
 //! one node or all the nodes of a site. One called `at` names one node, or any one node of a site.
 
 mod bucket;
+mod budget;
 mod cli;
 mod client;
 mod clock;

@@ -113,22 +113,30 @@ fn serve(lab: Lab) -> Result<()> {
     print!("{}", overview(&lab));
     let (last_caller, _) = thread::scope(|scope| {
         loop {
-            let (caller, _) = listener.accept().doing("accept a request")?;
+            let Ok((caller, _)) =
+                listener.accept().inspect_err(|error| eprintln!("lab: no request could be taken: {error}"))
+            else {
+                thread::sleep(std::time::Duration::from_millis(100));
+                continue;
+            };
             let lab = &lab;
             match read(&caller) {
                 Ok(Message::Down) => {
                     // A request that is waiting for a node gives up once the node is gone.
-                    return Ok((caller, lab.sites().iter().try_for_each(|site| lab.kill(site))));
+                    return (caller, lab.sites().iter().try_for_each(|site| lab.kill(site)));
                 }
                 Ok(Message::Enter(at)) => answer(&caller, entry_arguments(lab, &at)),
                 // On its own thread, since a start may be waiting for the next request to heal a cut.
                 Ok(Message::Request(request)) => {
-                    drop(scope.spawn(move || answer(&caller, request.apply(lab))))
+                    let work = move || answer(&caller, request.apply(lab));
+                    if let Err(error) = thread::Builder::new().spawn_scoped(scope, work) {
+                        eprintln!("lab: a request got no thread: {error}");
+                    }
                 }
                 Err(error) => answer(&caller, Err(error).doing("read the request")),
             }
         }
-    })?;
+    });
     drop(lab);
     answer(&last_caller, Ok(String::new()));
     Ok(())
