@@ -33,6 +33,7 @@ test-build: lint
 test-tools:
 	scripts/install-test-tools
 	python3 tests/audit/selftest.py
+	scripts/build-old 7106f08
 
 # Eight new seeds, or those of SEEDS="1 2". About three minutes each.
 audit: setup

@@ -24,11 +24,11 @@ program clerk
 must does clerk "import sqlite3; db = sqlite3.connect('$M/parts.db')
 db.executescript('pragma journal_mode = wal; pragma synchronous = full; create table parts(name); insert into parts values(\"keel\")')
 os.kill(${STARTED[0]}, 9)"
-must within 30 sh -c "! kill -0 ${STARTED[0]}"
+must within 30 have_ended "${STARTED[0]}"
 must lab heal
 launch bergen-1; old=$!
 
-within 60 sh -c "! kill -0 $old" || shows "the old disk does not end its delivery: $(on bergen-1 status 2>&1 | grep ALARM)"
+within 60 have_ended "$old" || shows "the old disk does not end its delivery: $(on bergen-1 status 2>&1 | grep ALARM)"
 grep -q "has been delivered" "$(log bergen-1)" || untried "the old disk stopped for another reason ($(tail -n 2 "$(log bergen-1)"))"
 does clerk "assert sqlite3.connect('$(mnt bergen-2)/parts.db').execute('select * from parts').fetchall() == [('keel',)]" || shows "the commit was not delivered"
 holds

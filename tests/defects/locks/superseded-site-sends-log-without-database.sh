@@ -41,7 +41,7 @@ except sqlite3.Error:
 writer=$!
 must within 60 test -s "$T/committed"
 must lab heal
-must within 90 sh -c "! kill -0 $writer"
+must within 90 have_ended "$writer"
 is_delivered() { on oslo-1 status | grep -q 'have been delivered'; }
 within 90 is_delivered || shows "the old disk does not deliver: $(on oslo-1 status | grep ALARM)"
 must on bergen-1 wait
