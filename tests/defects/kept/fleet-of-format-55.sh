@@ -4,7 +4,7 @@
 # shellcheck source=../../kept/lib.sh
 . "$(dirname "$0")/../../kept/lib.sh"
 
-unpack 55 fleet bergen:3 oslo skarv havsul terna lomvi
+unpack "${FORMAT:-55}" fleet bergen:3 oslo skarv havsul terna lomvi
 members=(bergen-{1,2,3} oslo-1 skarv-1 havsul-1)
 open "${members[@]}" terna-1; retired=$!
 is_as ashore bergen-{1,2,3} oslo-1

@@ -3,7 +3,7 @@
 # shellcheck source=../../kept/lib.sh
 . "$(dirname "$0")/../../kept/lib.sh"
 
-unpack 55 fleet bergen:3 oslo skarv havsul terna lomvi
+unpack "${FORMAT:-55}" fleet bergen:3 oslo skarv havsul terna lomvi
 must lab heal
 open bergen-{1,2,3}
 

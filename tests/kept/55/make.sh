@@ -1,5 +1,5 @@
 #!/bin/bash
-# How the archives beside this were made, with HAWSER as the release build of 7106f08. It is a record: never run it again.
+# How the archives beside this were made, with HAWSER as the release build of 7106f08. With that of ffea39cb it made the fleet of ../55-grown. It is a record: never run it again.
 # usage: make.sh fleet|folded DIR
 . "$(dirname "$0")/../../defects/lib.sh"
 name=$1 out=$T/kept
