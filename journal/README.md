@@ -140,6 +140,8 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 
 ## Testing
 
+- [The promises at ffea39cb](promises-at-ffea39cb.md), and [the verdicts on them](verdicts.md)
+- [The bugs that ffea39cb admitted](bugs-at-ffea39cb.md), and [what has become of each](outcomes.md)
 - [Simulation: what it found, and whether it can fail](simulation.md)
 - [The promise checker](promise-checker.md)
 - [Can the promise checker fail?](planted-bugs.md)
