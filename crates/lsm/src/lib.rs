@@ -6,7 +6,7 @@
 //!
 //! This uses parts of fjall that are public but undocumented. Only time depends on it.
 //!
-//! [`check_journals`] makes up for a gap in fjall's checksums.
+//! [`check_journals`] makes up for gaps in fjall's recovery.
 
 mod journals;
 
