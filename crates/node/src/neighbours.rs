@@ -35,7 +35,8 @@ pub(crate) async fn find(home: &Home, identity: &mut Identity, net: &Net) -> Res
     if let Some(founding) = identity.to_found {
         return found_unless_called(home, identity, founding, net).await;
     } else if let Some(known) = home.surroundings() {
-        return Ok(known.nodes);
+        // Nodes without a vote cannot give the only voter back what it has lost.
+        return Ok(if known.voters.is_empty() { Vec::new() } else { known.nodes });
     }
     let has_run = home.dir().join(hawser_site::LOG_DIR).exists();
     let mut first_try = true;

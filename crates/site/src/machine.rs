@@ -187,7 +187,8 @@ impl StateMachine for Machine {
         self.replaced = true;
         self.published.digests.forget();
         self.neighbours.trust_own_rows();
-        self.store.clear()
+        // Rows that could not be opened stay on the disk until there are others to write.
+        if self.store.is_blank() { Ok(()) } else { self.store.clear() }
     }
 
     fn import(&mut self, piece: &[u8]) -> io::Result<()> {

@@ -23,7 +23,7 @@ use crate::handler::Ticket;
 use crate::link::{Link, Transport};
 use crate::machine::{Index, Notes, StateMachine};
 use crate::membership::{self, is_voter};
-use crate::node::{Node, member};
+use crate::node::Node;
 use crate::peers::DOWN_AFTER;
 use crate::recovery::RecoveryPlan;
 use crate::state::notes_after_founding;
@@ -47,7 +47,7 @@ pub struct Config {
     pub dir: PathBuf,
     /// This node.
     pub me: Member,
-    /// Other nodes of the site, for a node that is new or has lost its state.
+    /// Other nodes of the site, for a node that is new or has lost its state. None, if it is the only voter.
     pub seeds: Vec<Member>,
     /// How much applied log to keep, on disk and in memory. Up to 64 times as much is kept while
     /// another node needs it.
@@ -142,7 +142,7 @@ impl Drop for Handle {
     }
 }
 
-/// Reads what is on disk. A loss is repaired from the other nodes; without any, nothing is changed
+/// Reads what is on disk. A loss is repaired from the other voters; without any, nothing is changed
 /// unless all that was lost had been applied.
 async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
     let dir = config.dir.clone();
@@ -157,11 +157,11 @@ async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
     let progress = machine.progress.borrow().clone();
 
     let dir = &config.dir;
-    let mut known: Vec<Member> = progress.members.roster.nodes().map(member).collect();
-    if known.is_empty() {
-        known.clone_from(&config.seeds);
+    let mut voters = Vec::from_iter(progress.members.roster.voter_ids());
+    if voters.is_empty() {
+        voters.extend(config.seeds.iter().map(|seed| seed.id.0));
     }
-    let is_alone = known.iter().all(|other| other.id == config.me.id);
+    let is_alone = voters.iter().all(|voter| *voter == config.me.id.0);
     if is_alone && !found.is_flawless() && wal::mend(dir)? {
         tracing::warn!("the site log was damaged, and has been mended; check the disk");
         found = wal::read(dir)?;
@@ -203,15 +203,18 @@ async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
             tracing::warn!("the site log is damaged ({reason}); this node will catch up from the others");
         }
     }
-    let (log, files) = match found {
+    let has_lost = loss.is_some();
+    let (mut log, mut files) = match found {
         Found::Sound(log, files) => (log, files),
-        Found::Unusable(_) => {
-            wal::set_aside(dir)?;
-            let mut log = Log::default();
-            log.head.incomplete = true;
-            (log, Files::default())
-        }
+        Found::Unusable(_) => Default::default(),
     };
+    // No other node has yet said that it has these entries, so their files are kept.
+    if has_lost {
+        wal::set_aside(dir)?;
+        let vote = log.head.vote;
+        (log, files) = (Log::default(), Files::default());
+        (log.head.vote, log.head.incomplete) = (vote, true);
+    }
     if let Some(applied) = progress.applied {
         machine.recall(log.logged(..=applied.index)).await?;
     }
@@ -318,6 +321,17 @@ impl SiteLog {
     /// is shown as catching up.
     pub fn serve(&self) {
         self.node().serves.store(true, Ordering::Relaxed);
+    }
+
+    /// Takes [`Self::serve`] back, for a node that has reason to look again.
+    pub fn catch_up_again(&self) {
+        self.node().serves.store(false, Ordering::Relaxed);
+        self.node().publish_group();
+    }
+
+    /// Whether node `id` is up, and has said that it [serves](Self::serve). A node may lead before it has.
+    pub fn serves(&self, id: NodeId) -> bool {
+        self.node().all_reports().get(&id.0).is_some_and(|report| report.serves)
     }
 
     /// Like [`Self::serve`], and waits until this node counts toward the majority. A node asks for a vote

@@ -116,6 +116,11 @@ impl Store {
         Self { dir: dir.to_owned(), latest, failed_with_free_bytes, writing, unwritten, is_behind, ballast }
     }
 
+    /// Whether it is [blank](Self::blank) still.
+    pub fn is_blank(&self) -> bool {
+        self.latest.parts().is_none()
+    }
+
     /// Has it release `ballast` rather than refuse a commit for lack of space.
     pub fn with_ballast(mut self, ballast: Ballast) -> Self {
         self.ballast = ballast;
@@ -225,7 +230,7 @@ impl Store {
     }
 
     fn write(&mut self, mut rows: Vec<(Vec<u8>, Option<Vec<u8>>)>) -> io::Result<()> {
-        if self.latest.parts().is_none() {
+        if self.is_blank() {
             self.clear()?;
         }
         if self.is_behind {

@@ -274,7 +274,8 @@ impl Site {
     }
 
     async fn check_table(&self, scrub: &mut Scrub, after: Option<u64>) -> content::Result<Stage> {
-        let (rows, can_refill) = (self.view().rows, self.nodes().len() > 1);
+        let can_refill = self.nodes().iter().any(|it| it.member.id != self.node() && it.voter && it.applying);
+        let rows = self.view().rows;
         let check = move || {
             let checked = rows.check_table(after);
             if let (Err(hawser_store::OpenError::Damaged { reason, .. }), true) = (&checked, can_refill) {
