@@ -386,7 +386,7 @@ pub(crate) struct RemoveNode {
     // Gains the removal of a dead node that has the only copy of some files; there is no figure for that. Off
     // because those files are lost. Turn it on only when that node's disk will never come back. See
     // journal/deleting.md.
-    /// Remove a node that is down even if no other node has some of the files or old versions
+    /// Remove a node even if it is down and may alone have some files or old versions, or cannot save its open files
     #[arg(long)]
     pub(crate) lose_files: bool,
     #[command(flatten)]

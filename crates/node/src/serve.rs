@@ -7,12 +7,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hawser_content::{Bucket, RemoteOptions};
-use hawser_fs::{EarlyMount, FileSystem, Gate, Mount, MountOptions};
+use hawser_fs::{EarlyMount, FileSystem, Gate, Mount, MountOptions, WritesPaused};
 use hawser_net::{Names, Net};
 use hawser_replica::Command;
-use hawser_site::Site;
+use hawser_site::{Departure, Site};
 use hawser_sitelog::Stopped;
 use hawser_wan::{Delivered, Wan};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -70,6 +71,8 @@ pub(crate) struct Node {
     pub(crate) confined_tokens: parking_lot::Mutex<Vec<hawser_trust::TokenId>>,
     /// What bundles have brought of files that go on, on another disk.
     pub(crate) unfinished: hawser_bundle::Unfinished,
+    /// Held from its last saves before a removal, until that is called off.
+    departing: parking_lot::Mutex<Option<WritesPaused>>,
     /// Set once the mount is usable.
     serving: AtomicBool,
 }
@@ -215,6 +218,7 @@ impl Node {
             summaries,
             lag: Default::default(),
             last_contacts: Default::default(),
+            departing: Default::default(),
             serving: false.into(),
         })
     }
@@ -262,12 +266,16 @@ impl Node {
         self.covered.get_or_init(|| mounted.covered());
         let serve = async {
             self.site.ready().await;
+            let departures = self.site.departures();
             self.answer_neighbours(mounted.file_system());
             mounted.file_system().set_steward(Box::new(crate::annex::AnnexSteward(Arc::downgrade(self))));
             self.check_if_copied(home).await;
             self.start_work(home, tasks);
             tracing::info!(mount = %mountpoint.display(), "serving");
-            mounted.ended().await;
+            tokio::select! {
+                () = mounted.ended() => {}
+                () = self.save_before_removal(mounted, departures) => {}
+            }
         };
         tokio::select! {
             biased;
@@ -296,6 +304,15 @@ impl Node {
         Error::Outdated
     }
 
+    /// Never returns.
+    async fn save_before_removal(&self, mount: &Mount, mut departures: mpsc::Receiver<Departure>) {
+        while let Some(departure) = departures.recv().await {
+            let saved = mount.save_last_writes(|paused| *self.departing.lock() = Some(paused)).await;
+            departure.answer(saved.is_ok()).await;
+            self.departing.lock().take();
+        }
+    }
+
     fn start_work(self: &Arc<Self>, home: &Arc<Home>, tasks: &mut JoinSet<()>) {
         self.record_surroundings(home);
         let (node, home) = (self.clone(), home.clone());
@@ -319,7 +336,11 @@ impl Node {
     }
 
     async fn close(&self, mount: Option<Mount>) {
-        if let Some(mount) = mount.as_ref().filter(|_| self.is_serving()) {
+        let is_departing = self.departing.lock().is_some();
+        if let Some(mount) = mount.as_ref().filter(|_| self.is_serving())
+            && (!is_departing || !mount.file_system().unsaved().await.is_empty())
+        {
+            self.departing.lock().take();
             self.save_open_files(mount).await;
         }
         detach(mount).await;

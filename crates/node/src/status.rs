@@ -86,10 +86,13 @@ impl Node {
     }
 
     pub(crate) fn node_reports(&self) -> Vec<NodeReport> {
-        let behind = self.nodes_behind();
+        let (behind, has_neighbours) = (self.nodes_behind(), self.site.nodes().len() > 1);
         let node = |node: hawser_site::NodeStatus| NodeReport {
             role: match node.role {
                 Role::Follower if behind.contains_key(&node.member.id) => Role::CatchingUp.to_string(),
+                Role::Leader if has_neighbours && !self.site.log().serves(node.member.id) => {
+                    Role::CatchingUp.to_string()
+                }
                 role => role.to_string(),
             },
             entries_behind: behind.get(&node.member.id).copied(),

@@ -52,7 +52,10 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-pub use bytes::{BytesError, Cargo, Damage, FullDisk, RoomSearch, Scrub, Scrubbed, SitePin, blocking};
+pub use bytes::{
+    BytesError, Cargo, Damage, Departure, FullDisk, RoomSearch, Scrub, Scrubbed, SitePin, blocking,
+    holds_sound,
+};
 pub use census::{Breakdown, OverQuota, Quota, Sums};
 pub use changes::{Applied, Cache, Change, Changes};
 pub use hawser_sitelog::{Index as Position, NodeStatus, Role};

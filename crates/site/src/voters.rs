@@ -4,7 +4,8 @@
 //!
 //! 1. *Proposes* the new voters in the site log. From then on a save needs a majority of those too.
 //! 2. Has each of them [fill](crate::bytes) itself with all that was secured before then, named yet or not.
-//! 3. *Fixes* the proposal once a majority has, and has Raft make the change.
+//! 3. Once a majority has, makes sure that no sound copy and no staged write would go with a node that leaves.
+//! 4. *Fixes* the proposal, and has Raft make the change.
 //!
 //! A save that the proposed voters cannot take withdraws the proposal unless it is fixed, and the work begins
 //! again. So a new node that dies or fills up holds nobody up for long.
@@ -18,7 +19,7 @@ use hawser_tree::storage::{Rows, Table, Txn, load};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::bytes::{Filled, Filling};
+use crate::bytes::{Filled, Filling, OnlyCopies};
 use crate::order::{Answer, Order, Row};
 use crate::{NodeStatus, Role, Site};
 
@@ -64,7 +65,7 @@ pub enum RemoveError {
     /// The bytes would be left on too few nodes. It says what kept each of the others from copying them.
     #[error("without that node, files would be on too few of the site's disks: {0}")]
     Bytes(String),
-    /// It is down, and no other node has the bytes of so many files.
+    /// It is down, and no other node has sound bytes of so many files.
     #[error(
         "that node is down, and may have the only copies of {0} file(s) at this site\nhint: start it again. If it is gone \
          for good, add --lose-files: they then come from other sites, or go back to their earlier versions"
@@ -76,6 +77,12 @@ pub enum RemoveError {
          If it is gone for good, add --lose-files"
     )]
     OnlyHistory(usize),
+    /// It is running, and has not saved all that programs have written there.
+    #[error(
+        "that node has open files whose last writes it has not been able to save\nhint: make room or close them, and try \
+         again. To give those writes up, add --lose-files"
+    )]
+    Unsaved,
 }
 
 impl Proposal {
@@ -168,17 +175,24 @@ impl Site {
         while self.nodes().iter().any(|it| it.member.id == node) {
             let was_up = is_up();
             let remove = async {
+                // Filling takes long, and brings nothing that only a node which is down has.
                 if !was_up && !may_lose {
-                    progress("this node to see whether the others have every file".to_owned());
-                    match self.count_out_of_reach().await.ok_or(Setback::Passing)? {
-                        0 => {}
-                        files => return Err(Setback::Lasting(RemoveError::OnlyCopies(files))),
-                    }
-                    if let versions @ 1.. = self.count_history_out_of_reach().await.ok_or(Setback::Passing)? {
-                        return Err(Setback::Lasting(RemoveError::OnlyHistory(versions)));
-                    }
+                    self.require_other_copies(node, was_up, &progress).await?;
                 }
-                self.change_voters(Change::Remove(node), &progress).await
+                let progress = &progress;
+                let is_safe = |proposal| async move {
+                    if was_up || !may_lose {
+                        self.require_other_copies(node, was_up, &progress).await?;
+                    }
+                    if was_up {
+                        progress("that node to save its open files".to_owned());
+                        if !self.ask_for_last_writes(node, proposal).await && !may_lose {
+                            return Err(Setback::Lasting(RemoveError::Unsaved));
+                        }
+                    }
+                    Ok(())
+                };
+                self.change_voters(Change::Remove(node), progress, is_safe).await
             };
             // What has been found holds only for a node that stays up, or down.
             let comes_or_goes = async {
@@ -199,6 +213,24 @@ impl Site {
         Ok(self.0.log.remove(node).await?)
     }
 
+    async fn require_other_copies(
+        &self,
+        leaver: NodeId,
+        is_up: bool,
+        progress: &impl Fn(String),
+    ) -> Result<(), Setback> {
+        progress("this node to see whether the others have every file".to_owned());
+        Err(Setback::Lasting(match self.only_copies_on(leaver).await.ok_or(Setback::Passing)? {
+            OnlyCopies { files: 0, history: 0 } => return Ok(()),
+            OnlyCopies { files, history } if is_up => RemoveError::Bytes(format!(
+                "the others have not been able to copy {} version(s) from it (see their logs, and try again)",
+                files + history
+            )),
+            OnlyCopies { files: 0, history } => RemoveError::OnlyHistory(history),
+            OnlyCopies { files, .. } => RemoveError::OnlyCopies(files),
+        }))
+    }
+
     fn is_change_fixed(&self) -> bool {
         Proposal::load(&self.view()).is_some_and(|proposal| proposal.is_fixed)
     }
@@ -206,7 +238,7 @@ impl Site {
     /// Tries to make this node a voter.
     pub(crate) async fn seek_vote(&self) {
         loop {
-            match self.change_voters(Change::Join, &drop).await {
+            match self.change_voters(Change::Join, &drop, |_| async { Ok(()) }).await {
                 Ok(()) => return,
                 Err(Setback::Lasting(RemoveError::Bytes(why))) => {
                     tracing::warn!("this node cannot count toward the majority yet: {why}");
@@ -232,7 +264,13 @@ impl Site {
         nodes.iter().filter(votes).map(|node| node.member.id).collect()
     }
 
-    async fn change_voters(&self, change: Change, progress: &impl Fn(String)) -> Result<(), Setback> {
+    /// `is_safe` is given the proposal, and has the last word before that is fixed.
+    async fn change_voters<F: Future<Output = Result<(), Setback>>>(
+        &self,
+        change: Change,
+        progress: &impl Fn(String),
+        is_safe: impl FnOnce(u64) -> F,
+    ) -> Result<(), Setback> {
         let (id, voters, up) = (rand::random(), self.voters_after(change), self.nodes_up());
         let least = match change {
             Change::Remove(node) if !is_majority(&voters, &up) => {
@@ -253,6 +291,7 @@ impl Site {
         if !self.nodes().iter().any(is_idle) {
             self.await_filling(id, &voters, least, progress).await?;
         }
+        is_safe(id).await?;
         if self.voters_after(change) != voters || !self.take_step(Step::Fix(id)).await {
             return Err(Setback::Passing);
         }

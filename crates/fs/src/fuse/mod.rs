@@ -223,6 +223,11 @@ impl Mount {
 
     /// Saves all that programs have written, and takes no more: later writes wait until this process ends.
     pub async fn save_for_good(&self) -> Result<(), Errno> {
+        self.save_last_writes(std::mem::forget).await
+    }
+
+    /// Likewise, but they wait only for as long as `keep` keeps what it is given.
+    pub async fn save_last_writes(&self, keep: impl FnOnce(crate::WritesPaused)) -> Result<(), Errno> {
         let (fs, deadline) = (&self.fs, Instant::now() + LAST_RELEASES);
         while fs.is_busy() && Instant::now() < deadline {
             sleep(LAST_RELEASES / 100).await;
@@ -235,7 +240,7 @@ impl Mount {
             // It fails only if the mount is gone.
             drop(spawn_blocking(move || cache.drop_pages(id)).await);
         }
-        std::mem::forget(fs.pause_writes().await);
+        keep(fs.pause_writes().await);
         fs.save_all_for_the_last_time().await
     }
 

@@ -9,8 +9,8 @@ use std::fmt;
 use std::mem::take;
 use std::time::Duration;
 
-use hawser_content::{BlobId, Purpose, Space, Store};
-use hawser_model::{Content, ObjectId, codec};
+use hawser_content::{self as content, BlobId, Purpose, Space, Store};
+use hawser_model::{Content, NodeId, ObjectId, codec};
 use hawser_net::Service;
 use hawser_tree::{Event, Need, Past};
 use serde::{Deserialize, Serialize};
@@ -18,10 +18,11 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::guarantee::Protection;
-use super::history::{room_for_history, room_for_protected_history};
+use super::history::{room_for_history, room_for_protected_history, room_until_tight};
+use super::last_copies::Expected;
 use super::pull::{Goal, Trouble};
 use super::serve::Give;
-use super::{BytesError, RETRY};
+use super::{BytesError, RETRY, blocking};
 use crate::voters::Proposal;
 use crate::{Change, Changes, NodeStatus, Role, Site, View, address_of, or_wait};
 
@@ -36,6 +37,8 @@ pub(super) const OBJECTS_PER_PAGE: usize = 512;
 /// The wait before another sweep, which doubles while a voter's sweeps leave something lacking.
 const SWEEP_PAUSE: std::ops::Range<Duration> = Duration::from_secs(1)..Duration::from_secs(60);
 
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+
 /// How long a node has to say how far it has filled.
 const ANSWER_DEADLINE: Duration = Duration::from_secs(1);
 
@@ -47,17 +50,17 @@ const SCRUB_STEP_BYTES: u64 = 16 << 20;
 /// How far a fill has come, worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Filled {
-    /// A neighbour that is up did not answer.
+    /// A neighbour did not answer that is up, or that this node needs in order to catch up.
     Interrupted,
     /// This node's store does not work.
     Failing,
     /// It lacks bytes that the site is counting on.
     NoRoom,
-    /// It lacks only old versions and deleted files. From here on it may vote.
+    /// It lacks only old versions and deleted files that it can do without. From here on it may vote.
     NoRoomForHistory,
     /// It lacks only what no neighbour can read.
     Unreadable,
-    /// It lacks only what is not on a majority, and may be on a node that is down.
+    /// It lacks only what no neighbour that is up has, and may be on one that is down.
     Unsure,
     /// Looking again would bring nothing.
     Whole,
@@ -69,7 +72,7 @@ impl fmt::Display for Filled {
         f.write_str(match self {
             Self::Interrupted => "cannot reach its neighbours",
             Self::Failing => "cannot use its disk (see its log)",
-            Self::NoRoom => "has no room for them",
+            Self::NoRoom => "has no room for them (make room, or see `hawser retention --release`)",
             Self::NoRoomForHistory => {
                 "has no room for the old versions and deleted files (make room, or see `hawser retention`)"
             }
@@ -93,11 +96,62 @@ pub(super) struct Preparation {
     outcome: Option<Filled>,
 }
 
+/// What a sweep is for.
+enum Errand {
+    /// This node does not count as whole yet.
+    CatchUp,
+    KeepUp,
+    /// A change of voters. It sweeps one view, and so misses no content that passes from one object to another.
+    Prepare(View),
+}
+
 /// What this node lacks of some objects.
 struct Page {
     last: Option<ObjectId>,
     needed: Vec<Content>,
     history: Vec<Past>,
+    /// Those of both that the site is known to have had.
+    expected: HashSet<Content>,
+}
+
+/// What the neighbours have said of some contents.
+#[derive(Default)]
+struct Located {
+    found: Vec<Content>,
+    /// No neighbour that is up has these, and another is silent.
+    unknown: Vec<Content>,
+}
+
+impl Located {
+    /// How far a fill can come with what was found.
+    fn at_best(&self, awaited: &HashSet<Content>) -> Filled {
+        match &self.unknown[..] {
+            [] => Filled::Whole,
+            unknown if unknown.iter().any(|content| awaited.contains(content)) => Filled::Interrupted,
+            _ => Filled::Unsure,
+        }
+    }
+}
+
+/// How much of this node's disk an old version may take.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Claim {
+    /// As much as a file, and the node does not count as whole without it.
+    Required(Purpose),
+    Protected,
+    UntilTight,
+    Spare,
+}
+
+impl Claim {
+    fn room_in(self, space: &Space) -> u64 {
+        match self {
+            Self::Required(purpose) => space.room(purpose),
+            Self::Protected => room_for_protected_history(space),
+            Self::UntilTight => room_until_tight(space),
+            Self::Spare => room_for_history(space),
+        }
+    }
 }
 
 impl Site {
@@ -164,10 +218,11 @@ impl Site {
                 if self.nodes().iter().all(|node| node.member.id == self.node()) {
                     return;
                 }
-                let mut lacking = self.with_store(move |store| site.lacking_after(store, settled)).await;
+                let lacking = self.with_store(move |store| site.lacking_after(store, settled)).await;
+                let Ok(mut lacking) = lacking else { return sweep_needed.notify_one() };
                 // What is on its way is looked at again by itself: a sweep of a large tree takes minutes.
                 lacking.retain(|&content| !(self.is_pulling(content) && self.suspect(content)));
-                if self.fill(lacking, self.purpose_of_filling()).await < Filled::Whole {
+                if self.fill(lacking, self.purpose_of_filling(), &HashSet::new()).await < Filled::Whole {
                     sweep_needed.notify_one();
                 }
                 self.mend().await;
@@ -177,7 +232,7 @@ impl Site {
         }
     }
 
-    fn lacking_after(&self, store: &Store, events: HashSet<Event>) -> Vec<Content> {
+    fn lacking_after(&self, store: &Store, events: HashSet<Event>) -> content::Result<Vec<Content>> {
         let view = self.view();
         let tree = view.tree();
         let items = events.into_iter().filter_map(|event| match event {
@@ -190,32 +245,71 @@ impl Site {
     }
 
     async fn sweep_when_needed(&self, needed: &Notify) {
-        let (mut pause, mut has_served, mut group) = (SWEEP_PAUSE.start, false, self.0.log.group());
         self.copy_packs().await;
         loop {
-            let filled = self.sweep(None).await;
-            // A node that has restarted, perhaps from an old disk, is shown as catching up until it has
-            // filled: only then can the site afford to lose the next disk.
-            if filled >= Filled::NoRoomForHistory {
-                has_served = true;
-                self.0.log.serve();
-                if !self.votes() {
-                    self.seek_vote().await;
-                }
+            let (filled, unheard) = self.catch_up().await;
+            let mut group = self.0.log.group();
+            let is_back = |node: &NodeStatus| node.role != Role::Down && unheard.contains(&node.member.id);
+            self.0.log.serve();
+            if !self.votes() {
+                self.seek_vote().await;
             }
-            if filled == Filled::Whole {
-                // A recovery takes the vote from all survivors but one.
-                tokio::select! {
-                    () = needed.notified() => {}
-                    lost = async { group.wait_for(|group| !self.votes_among(&group.nodes)).await.map(drop) } => or_wait(lost).await,
+            // A recovery takes the vote from all survivors but one.
+            let doubt = group.wait_for(|it| !self.votes_among(&it.nodes) || it.nodes.iter().any(is_back));
+            tokio::select! {
+                () = self.keep_up(filled, needed) => {}
+                doubt = async { doubt.await.map(drop) } => or_wait(doubt).await,
+            }
+            self.0.log.catch_up_again();
+            if !self.votes() {
+                sleep(SWEEP_PAUSE.start).await;
+            }
+        }
+    }
+
+    /// A node that has restarted, perhaps from an old disk, is shown as catching up until it has filled: only then
+    /// can the site afford to lose the next disk. Returns how far it came, and the nodes that may yet have more.
+    async fn catch_up(&self) -> (Filled, Vec<NodeId>) {
+        let mut complained_at = Instant::now();
+        loop {
+            let mut unheard = self.silent_among(&self.nodes());
+            let filled = self.sweep(Errand::CatchUp).await;
+            unheard.extend(self.silent_among(&self.nodes()));
+            match filled {
+                Filled::Whole => return (filled, Vec::new()),
+                // A node has gone and come back meanwhile.
+                Filled::Unsure if unheard.is_empty() => continue,
+                _ if filled >= Filled::NoRoomForHistory => return (filled, unheard),
+                _ if complained_at.elapsed() >= COMPLAIN_EVERY => {
+                    complained_at = Instant::now();
+                    tracing::warn!(down = ?self.silent_among(&self.nodes()), "this node lacks files or history, and {filled}");
                 }
+                _ => {}
+            }
+            sleep(SWEEP_PAUSE.start).await;
+        }
+    }
+
+    /// Never returns. The last sweep has come as far as `filled`.
+    async fn keep_up(&self, mut filled: Filled, needed: &Notify) {
+        let mut pause = SWEEP_PAUSE.start;
+        loop {
+            if filled == Filled::Whole {
+                needed.notified().await;
                 pause = SWEEP_PAUSE.start;
             }
             sleep(pause).await;
-            // The site cannot afford to lose another node while this one is catching up.
-            pause =
-                if has_served && self.votes() { (pause * 2).min(SWEEP_PAUSE.end) } else { SWEEP_PAUSE.start };
+            pause = (pause * 2).min(SWEEP_PAUSE.end);
+            filled = self.sweep(Errand::KeepUp).await;
         }
+    }
+
+    /// The nodes that are down, and may have bytes that no other has. One whose address is another's by now has lost its disk.
+    fn silent_among(&self, nodes: &[NodeStatus]) -> Vec<NodeId> {
+        let (down, up): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.role == Role::Down);
+        let down =
+            down.into_iter().filter(|node| up.iter().all(|it| it.member.address != node.member.address));
+        down.map(|node| node.member.id).filter(|&id| !self.0.log.is_newcomer(id)).collect()
     }
 
     pub(super) fn votes(&self) -> bool {
@@ -291,91 +385,131 @@ impl Site {
         let unnamed = unnamed.concat();
         let pins = Vec::from_iter(unnamed.iter().map(|&content| self.content().pin(content)));
         let unnamed = self.with_store(move |store| lacking(store, unnamed.into_iter())).await;
-        let mut filled = self.fill(unnamed, Purpose::Save).await;
-        filled = filled.min(self.sweep(Some(self.confirmed().await)).await);
+        let Ok(unnamed) = unnamed else { return Filled::Failing };
+        let mut filled = self.fill(unnamed, Purpose::Save, &HashSet::new()).await;
+        filled = filled.min(self.sweep(Errand::Prepare(self.confirmed().await)).await);
         self.0.keeper.awaiting_names.lock().keep(self.node(), pins);
-        // Rot that nobody has met can be mended only while there is another copy.
-        let mut scrubbing = is_last_copy.then_some(None);
-        while let Some(after) = scrubbing {
-            match self.with_store(move |store| store.scrub(after, SCRUB_STEP_BYTES)).await {
-                Ok(scrubbed) => scrubbing = scrubbed.last.map(Some),
-                Err(_) => return Filled::Failing,
+        loop {
+            // Rot that nobody has met can be mended only while there is another copy.
+            let mut scrubbing = is_last_copy.then_some(None);
+            while let Some(after) = scrubbing {
+                match self.with_store(move |store| store.scrub(after, SCRUB_STEP_BYTES)).await {
+                    Ok(scrubbed) => scrubbing = scrubbed.last.map(Some),
+                    Err(_) => return Filled::Failing,
+                }
             }
-        }
-        let repairs = self.content().damaged().into_iter().map(Goal::Repair).collect();
-        match self.get(repairs).await {
-            Filled::Unreadable => filled,
-            mended => filled.min(mended),
+            match self.get_repairs().await {
+                Filled::Whole if is_last_copy && self.content().take_forgotten_damage() => {}
+                // Whoever removes a node looks whether that has a better copy.
+                Filled::Unreadable => return filled,
+                mended => return filled.min(mended),
+            }
         }
     }
 
-    /// Given a view, it sweeps that one, and so misses no content that passes from one object to another.
-    ///
+    async fn get_repairs(&self) -> Filled {
+        self.get(self.content().damaged().into_iter().map(Goal::Repair).collect()).await
+    }
+
     /// History comes last, since what is protected could not make way for the files afterwards.
-    async fn sweep(&self, view: Option<View>) -> Filled {
+    async fn sweep(&self, errand: Errand) -> Filled {
         let (mut after, mut filled, mut with_history) = (None, Filled::Whole, Vec::new());
-        let purpose = if view.is_some() { Purpose::Save } else { self.purpose_of_filling() };
-        let read = |after| {
+        let is_catching_up = matches!(errand, Errand::CatchUp);
+        let (view, purpose) = match errand {
+            Errand::Prepare(view) => (Some(view), Purpose::Save),
+            _ => (None, self.purpose_of_filling()),
+        };
+        let read = async |after| {
             let view = view.clone().unwrap_or_else(|| self.view());
-            self.with_store(move |store| page(&view, store, after))
+            let mut page = self.with_store(move |store| page(&view, store, after)).await.ok()?;
+            // At other times no node that is down is waited for.
+            page.expected.retain(|_| is_catching_up);
+            Some(page)
         };
         // Half of the time is left to saves, whichever of the disks or the network is the limit.
         let rest = |started: Instant| sleep(started.elapsed().min(SETTLE));
-        while self.nodes().iter().any(|node| node.member.id != self.node()) {
-            let (started, Page { last, needed, history }) = (Instant::now(), read(after).await);
-            filled = filled.min(self.fill(needed, purpose).await);
-            match self.history_on_neighbours(&history).await {
-                Some(found) => with_history.extend((!found.is_empty()).then_some(after)),
+        let has_neighbours = || self.nodes().iter().any(|node| node.member.id != self.node());
+        while has_neighbours() {
+            let started = Instant::now();
+            let Some(Page { last, needed, history, expected }) = read(after).await else {
+                return Filled::Failing;
+            };
+            filled = filled.min(self.fill(needed, purpose, &expected).await);
+            match self.locate(&contents_of(&history)).await {
+                Some(located) => {
+                    with_history.extend((!located.found.is_empty()).then_some(after));
+                    // A site never had the versions that were superseded before they came, so those cause no more sweeps.
+                    filled =
+                        filled.min(if is_catching_up { located.at_best(&expected) } else { Filled::Whole });
+                }
                 None => filled = Filled::Interrupted,
             }
             let Some(last) = last else { break };
             after = Some(last);
             rest(started).await;
         }
-        if with_history.is_empty() {
-            return filled;
+        if !with_history.is_empty() {
+            let (guarantee, view) = (self.guarantee().await, self.view());
+            let site = blocking(move || Expected::in_view(&view)).await;
+            let is_new = is_catching_up && !self.votes();
+            let claim = |past: &Past| match guarantee.protection(past) {
+                Protection::None if is_new => Claim::UntilTight,
+                Protection::None => Claim::Spare,
+                _ if !is_catching_up || site.has_given_up(past) => Claim::Protected,
+                Protection::Own(_) if !is_new => Claim::Protected,
+                Protection::Own(_) | Protection::Full => Claim::Required(purpose),
+            };
+            // What may give way comes after all that may not.
+            let mut pages = with_history;
+            for turn in [Claim::Required(purpose), Claim::Protected, Claim::UntilTight, Claim::Spare] {
+                for after in take(&mut pages) {
+                    let started = Instant::now();
+                    let Some(Page { history, expected, .. }) = read(after).await else {
+                        return Filled::Failing;
+                    };
+                    let (now, other): (Vec<_>, Vec<_>) =
+                        history.into_iter().partition(|it| claim(it) == turn);
+                    pages.extend((!other.is_empty()).then_some(after));
+                    filled = filled.min(self.fill_history(&now, turn, &expected).await);
+                    rest(started).await;
+                }
+            }
         }
-        let guarantee = self.guarantee().await;
-        for after in with_history {
-            let (started, Page { history, .. }) = (Instant::now(), read(after).await);
-            let (other, protected): (Vec<_>, _) =
-                history.into_iter().partition(|past| guarantee.protection(past) == Protection::None);
-            filled = filled.min(self.fill_history(&protected, room_for_protected_history).await);
-            filled = filled.min(self.fill_history(&other, room_for_history).await);
-            rest(started).await;
+        if is_catching_up && has_neighbours() && !self.content().damaged().is_empty() {
+            let was_any_silent = !self.silent_among(&self.nodes()).is_empty();
+            match self.get_repairs().await {
+                Filled::Interrupted => return Filled::Interrupted,
+                Filled::Unreadable if was_any_silent || !self.silent_among(&self.nodes()).is_empty() => {
+                    return Filled::Interrupted;
+                }
+                _ => {}
+            }
         }
         filled
     }
 
-    async fn fill(&self, contents: Vec<Content>, purpose: Purpose) -> Filled {
+    /// It is [interrupted](Filled::Interrupted) if any of the `awaited` may be only on a node that is down.
+    async fn fill(&self, contents: Vec<Content>, purpose: Purpose, awaited: &HashSet<Content>) -> Filled {
         let mut filled = Filled::Whole;
         for contents in contents.chunks(OBJECTS_PER_PAGE) {
-            let Some(found) = self.on_neighbours(contents).await else { return Filled::Interrupted };
-            // Otherwise no sweep would bring the rest back: a deleted file's bytes may be gone everywhere.
-            if found.len() < contents.len() && self.nodes().iter().any(|node| node.role == Role::Down) {
-                filled = filled.min(Filled::Unsure);
-            }
-            filled = filled.min(self.copy(found, purpose).await);
+            let Some(located) = self.locate(contents).await else { return Filled::Interrupted };
+            filled =
+                filled.min(located.at_best(awaited)).min(self.copy(located.found, purpose, awaited).await);
         }
         filled
     }
 
-    /// A site never had the versions that were superseded before they came, so those are no gap.
-    async fn history_on_neighbours(&self, history: &[Past]) -> Option<Vec<Content>> {
-        let (distinct, mut found) =
-            (HashSet::<_>::from_iter(history.iter().map(|past| past.content)), Vec::new());
-        for contents in Vec::from_iter(distinct).chunks(OBJECTS_PER_PAGE) {
-            found.extend(self.on_neighbours(contents).await?);
-        }
-        Some(found)
-    }
-
-    async fn fill_history(&self, history: &[Past], room_in: fn(&Space) -> u64) -> Filled {
-        let Some(mut left) = self.history_on_neighbours(history).await else { return Filled::Interrupted };
-        let mut filled = Filled::Whole;
+    async fn fill_history(&self, history: &[Past], claim: Claim, awaited: &HashSet<Content>) -> Filled {
+        let Some(located) = self.locate(&contents_of(history)).await else { return Filled::Interrupted };
+        let mut filled = if awaited.is_empty() { Filled::Whole } else { located.at_best(awaited) };
+        let (purpose, without_room) = match claim {
+            Claim::Required(purpose) => (purpose, Filled::NoRoom),
+            _ => (Purpose::Incoming, Filled::NoRoomForHistory),
+        };
+        let mut left = located.found;
         // Versions share chunks, so each batch may leave far more room than its size says.
         while !left.is_empty() {
-            let Ok(mut room) = self.content().space().map(|space| room_in(&space)) else {
+            let Ok(mut room) = self.content().space().map(|space| claim.room_in(&space)) else {
                 return Filled::Failing;
             };
             let fits =
@@ -384,26 +518,35 @@ impl Site {
             if batch.is_empty() && room > 0 {
                 batch.extend(left.pop());
             }
-            filled = filled.min(match batch.is_empty() {
-                true => Filled::NoRoom,
-                false => self.copy(batch, Purpose::Incoming).await,
-            });
-            if filled <= Filled::NoRoom {
-                break;
+            match if batch.is_empty() { Filled::NoRoom } else { self.copy(batch, purpose, awaited).await } {
+                Filled::NoRoom => return filled.min(without_room),
+                copied if copied < Filled::NoRoom => return filled.min(copied),
+                copied => filled = filled.min(copied),
             }
         }
-        if filled == Filled::NoRoom { Filled::NoRoomForHistory } else { filled }
+        filled
     }
 
-    /// Those of `contents` that a neighbour has. `None` if one that is up does not say.
-    pub(super) async fn on_neighbours(&self, contents: &[Content]) -> Option<Vec<Content>> {
-        let replies: Vec<Vec<bool>> = self.ask_all(&Give::Census(contents.to_vec())).await?;
-        let is_held = |number: &usize| replies.iter().any(|has| has.get(*number) == Some(&true));
-        Some((0..contents.len()).filter(is_held).map(|number| contents[number]).collect())
+    /// `None` if a neighbour that is up does not say.
+    async fn locate(&self, contents: &[Content]) -> Option<Located> {
+        let mut located = Located::default();
+        for contents in contents.chunks(OBJECTS_PER_PAGE) {
+            let nodes = self.nodes();
+            let is_any_silent = !self.silent_among(&nodes).is_empty();
+            let replies: Vec<Vec<bool>> = self.ask_all_of(nodes, &Give::Census(contents.to_vec())).await?;
+            for (number, &content) in contents.iter().enumerate() {
+                if replies.iter().any(|has| has.get(number) == Some(&true)) {
+                    located.found.push(content);
+                } else if is_any_silent {
+                    located.unknown.push(content);
+                }
+            }
+        }
+        Some(located)
     }
 
     /// Makes this node hold contents that a neighbour has.
-    async fn copy(&self, mut contents: Vec<Content>, purpose: Purpose) -> Filled {
+    async fn copy(&self, mut contents: Vec<Content>, purpose: Purpose, awaited: &HashSet<Content>) -> Filled {
         let goals = |contents: &[Content]| contents.iter().map(|&it| Goal::Hold(it, purpose)).collect();
         // To pull what a read or a save is pulling would move its bytes twice.
         let coming = Vec::from_iter(contents.extract_if(.., |content| self.is_pulling(*content)));
@@ -417,10 +560,10 @@ impl Site {
         }
         // The neighbour may only have reclaimed one meanwhile. If not, most of it can be saved.
         let left = self.with_store(move |store| lacking(store, contents.into_iter().chain(coming))).await;
-        match self.on_neighbours(&left).await {
-            Some(left) => self.get(left.into_iter().map(|it| Goal::Salvage(it, purpose)).collect()).await,
-            None => Filled::Interrupted,
-        }
+        let Ok(left) = left else { return Filled::Failing };
+        let Some(left) = self.locate(&left).await else { return Filled::Interrupted };
+        let goals = left.found.iter().map(|&it| Goal::Salvage(it, purpose)).collect();
+        left.at_best(awaited).min(self.get(goals).await)
     }
 
     /// Gets as much of `goals` as can be had, and makes all that this node holds durable.
@@ -449,18 +592,30 @@ impl Site {
     }
 }
 
-fn page(view: &View, store: &Store, after: Option<ObjectId>) -> Page {
-    let (mut last, mut needed, mut history) = (None, Vec::new(), Vec::new());
+fn page(view: &View, store: &Store, after: Option<ObjectId>) -> content::Result<Page> {
+    let (mut last, mut needed, mut history, mut expected) = (None, Vec::new(), Vec::new(), HashSet::new());
+    let site = Expected::in_view(view);
     for (object, needs, past) in view.tree().retained_and_past(after).take(OBJECTS_PER_PAGE) {
         last = Some(object);
-        needed
-            .extend(needs.into_iter().filter(|(_, need)| *need != Need::Wanted).map(|(content, _)| content));
-        history.extend(past.into_iter().filter(|past| !store.holds(past.content).unwrap_or(false)));
+        for (content, need) in needs {
+            needed.extend((need != Need::Wanted).then_some(content));
+            expected.extend((need == Need::Shown).then_some(content));
+        }
+        for past in past {
+            if !store.holds(past.content)? {
+                expected.extend(site.should_have(&past).then_some(past.content));
+                history.push(past);
+            }
+        }
     }
-    Page { last, needed: lacking(store, needed.into_iter()), history }
+    Ok(Page { last, needed: lacking(store, needed.into_iter())?, history, expected })
 }
 
-pub(super) fn lacking(store: &Store, contents: impl Iterator<Item = Content>) -> Vec<Content> {
-    let distinct: HashSet<_> = contents.collect();
-    distinct.into_iter().filter(|&content| !store.holds(content).unwrap_or(false)).collect()
+fn contents_of(history: &[Past]) -> Vec<Content> {
+    Vec::from_iter(HashSet::<_>::from_iter(history.iter().map(|past| past.content)))
+}
+
+fn lacking(store: &Store, contents: impl Iterator<Item = Content>) -> content::Result<Vec<Content>> {
+    let unless_held = |content| store.holds(content).map(|holds| (!holds).then_some(content)).transpose();
+    HashSet::<_>::from_iter(contents).into_iter().filter_map(unless_held).collect()
 }

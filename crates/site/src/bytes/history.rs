@@ -194,6 +194,11 @@ pub(super) fn room_for_history(space: &Space) -> u64 {
     space.incoming_bytes.saturating_sub(2 * margin(space))
 }
 
+/// The same for a new disk, which must take as much as an old one of its size keeps.
+pub(super) fn room_until_tight(space: &Space) -> u64 {
+    space.incoming_bytes.saturating_sub(margin(space))
+}
+
 /// The same for history that it will not give up. That may make it tight, but leaves it fit to lead.
 pub(super) fn room_for_protected_history(space: &Space) -> u64 {
     space.incoming_bytes.saturating_sub(space.headroom_bytes / 2)

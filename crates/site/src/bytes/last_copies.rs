@@ -1,19 +1,23 @@
-//! Whether a node that is down may have the last copies of old versions.
+//! What would go with a node: **it may leave only if a node that stays has a sound copy of all that it has, or may have.**
 //!
 //! A site does not record which old versions it ever had. But it had those that were saved here, and the primary has fetched
 //! those of retired sites. If one of them is on no node that is up, and no full disk explains that, it may be on the one that is down.
 
-use hawser_content::Store;
-use hawser_model::{Content, ObjectId};
+use std::collections::HashMap;
+
+use hawser_content::{self as content, Store};
+use hawser_model::{Content, NodeId, ObjectId, SiteId};
 use hawser_replica::Frontier;
-use hawser_tree::Past;
-use hawser_tree::storage::{Rows, Table, Txn};
+use hawser_tree::storage::{Key, Rows, Table, Txn};
+use hawser_tree::{Need, Past};
 use serde::{Deserialize, Serialize};
 
-use super::fill::{OBJECTS_PER_PAGE, lacking};
+use super::fill::OBJECTS_PER_PAGE;
 use super::history::Horizon;
+use super::serve::Give;
+use super::{blocking, holds_sound};
 use crate::order::{Order, Row};
-use crate::{Site, View};
+use crate::{Role, Site, View};
 
 /// Of more, the oldest are forgotten. A removal then asks about versions that are gone already.
 const MAX_THINNINGS: usize = 64;
@@ -49,6 +53,50 @@ pub(crate) fn note_thinning(txn: &mut Txn, new: &Thinning) {
     txn.put(Table::Host, Row::Thinnings.key().number(number), new);
 }
 
+/// Which old versions some node of the site should have.
+pub(super) struct Expected {
+    site: SiteId,
+    /// At the primary, the sites that have not retired.
+    members: Option<Vec<SiteId>>,
+    thinnings: Vec<(u64, Thinning)>,
+}
+
+impl Expected {
+    pub fn in_view(view: &View) -> Self {
+        let tree = view.tree();
+        let members = tree.is_primary().then(|| tree.members().iter().map(|it| it.id).collect());
+        Self { site: tree.site(), members, thinnings: thinnings(view) }
+    }
+
+    pub fn should_have(&self, past: &Past) -> bool {
+        let author = past.saved.site;
+        (author == self.site || self.members.as_ref().is_some_and(|all| !all.contains(&author)))
+            && !self.has_given_up(past)
+    }
+
+    /// Whether a full disk at this site has let it go.
+    pub fn has_given_up(&self, past: &Past) -> bool {
+        self.thinnings.iter().any(|(_, thinning)| thinning.explains(past))
+    }
+}
+
+/// What a content is to the site, least first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Worth {
+    /// An old version that it may never have had.
+    Unexpected,
+    History,
+    File,
+}
+
+/// How many versions would go with a node.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct OnlyCopies {
+    pub files: usize,
+    /// Old versions and deleted files.
+    pub history: usize,
+}
+
 impl Site {
     /// Tells the site which of the history in `view` this node is giving up.
     pub(super) fn report_thinning(&self, view: &View, horizon: &Horizon) {
@@ -63,31 +111,84 @@ impl Site {
         }
     }
 
-    /// How many old versions and deleted files may be only on nodes that are down. `None` if one that is up does not say.
-    pub(crate) async fn count_history_out_of_reach(&self) -> Option<usize> {
-        let (mut after, mut count) = (None, 0);
+    /// What no node but `leaver` has a sound copy of. `None` if one that is up does not say.
+    pub(crate) async fn only_copies_on(&self, leaver: NodeId) -> Option<OnlyCopies> {
+        let (mut after, mut count) = (None, OnlyCopies::default());
         loop {
-            let view = self.view();
-            let (last, lacked) = self.with_store(move |store| page(&view, store, after)).await;
-            for contents in lacked.chunks(OBJECTS_PER_PAGE) {
-                count += contents.len() - self.on_neighbours(contents).await?.len();
+            let read = |view: View, up_to| blocking(move || kept_contents(&view, after, up_to));
+            let (last, kept) = read(self.view(), None).await;
+            let mut only = self.only_among(leaver, kept).await?;
+            // The others may have had no more use for them.
+            if !only.is_empty() {
+                let (_, later) = read(self.confirmed().await, last).await;
+                only.retain(|it| later.iter().any(|kept| kept.content == it.content));
             }
+            let files = only.iter().filter(|it| it.worth == Worth::File).count();
+            count = OnlyCopies { files: count.files + files, history: count.history + only.len() - files };
             let Some(last) = last else { return Some(count) };
             after = Some(last);
         }
     }
+
+    async fn only_among(&self, leaver: NodeId, kept: Vec<Kept>) -> Option<Vec<Kept>> {
+        let contents = |kept: &[Kept]| Vec::from_iter(kept.iter().map(|it| it.content));
+        let (all, is_leaving) = (contents(&kept), leaver == self.node());
+        let here = self.with_store(move |store| sound_among(store, &all)).await.ok()?;
+        let doubtful = Vec::from_iter(
+            kept.into_iter().zip(here).filter_map(|(it, has)| (has == is_leaving).then_some(it)),
+        );
+        let mut only = Vec::new();
+        for doubtful in doubtful.chunks(OBJECTS_PER_PAGE) {
+            let mut nodes = self.nodes();
+            let mut replies: Vec<Vec<bool>> =
+                self.ask_all_of(nodes.clone(), &Give::Sound(contents(doubtful))).await?;
+            nodes.retain(|node| node.role != Role::Down && node.member.id != self.node());
+            let leavers = nodes.iter().position(|node| node.member.id == leaver).map(|at| replies.remove(at));
+            for (number, it) in doubtful.iter().enumerate() {
+                let has = |reply: &Vec<bool>| reply.get(number) == Some(&true);
+                let may_have = leavers.as_ref().map_or(is_leaving || it.worth > Worth::Unexpected, has);
+                only.extend((may_have && !replies.iter().any(has)).then_some(*it));
+            }
+        }
+        Some(only)
+    }
 }
 
-/// The last of the next page of objects, and what this node lacks of the past that its site should have.
-fn page(view: &View, store: &Store, after: Option<ObjectId>) -> (Option<ObjectId>, Vec<Content>) {
-    let (tree, thinnings, mut last) = (view.tree(), thinnings(view), None);
-    let members = tree.members();
-    let should_have = |past: &Past| {
-        let author = past.saved.site;
-        (author == tree.site() || tree.is_primary() && members.iter().all(|it| it.id != author))
-            && !thinnings.iter().any(|(_, thinning)| thinning.explains(past))
-    };
-    let holdings = tree.holdings(after).take(OBJECTS_PER_PAGE).inspect(|holding| last = Some(holding.object));
-    let lacked = lacking(store, holdings.flat_map(|it| it.past).filter(should_have).map(|past| past.content));
-    (last, lacked)
+#[derive(Clone, Copy)]
+struct Kept {
+    content: Content,
+    worth: Worth,
+}
+
+/// The last of the objects after `after`, and all of their bytes that are kept. Without `up_to` it takes one page.
+fn kept_contents(
+    view: &View,
+    after: Option<ObjectId>,
+    up_to: Option<ObjectId>,
+) -> (Option<ObjectId>, Vec<Kept>) {
+    let (tree, site, mut last, mut worths) = (view.tree(), Expected::in_view(view), None, HashMap::new());
+    for (number, holding) in tree.holdings(after).enumerate() {
+        let is_beyond = |last| Key::of(holding.object).as_ref() > Key::of(last).as_ref();
+        if up_to.map_or(number == OBJECTS_PER_PAGE, is_beyond) {
+            break;
+        }
+        last = Some(holding.object);
+        let needs = holding.needs.iter().filter_map(|&(content, need)| match need {
+            Need::Shown => Some((content, Worth::File)),
+            Need::Wanted => None,
+            _ => Some((content, Worth::Unexpected)),
+        });
+        let past = holding
+            .past
+            .iter()
+            .map(|it| (it.content, if site.should_have(it) { Worth::History } else { Worth::Unexpected }));
+        for (content, worth) in needs.chain(past) {
+            worths.entry(content).and_modify(|most| *most = worth.max(*most)).or_insert(worth);
+        }
+    }
+    (last, worths.into_iter().map(|(content, worth)| Kept { content, worth }).collect())
+}
+
+pub(super) fn sound_among(store: &Store, contents: &[Content]) -> content::Result<Vec<bool>> {
+    contents.iter().map(|&content| holds_sound(store, content)).collect()
 }

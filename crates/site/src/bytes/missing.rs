@@ -77,16 +77,6 @@ impl Site {
         }
     }
 
-    /// How many of the versions that are shown are on no node that is up. `None` if one of those does not say.
-    pub(crate) async fn count_out_of_reach(&self) -> Option<usize> {
-        let (mut after, mut count) = (None, 0);
-        while let objects @ [.., last] = &self.objects_after(after).await[..] {
-            count += self.out_of_reach(&self.view(), objects).await?.0.len();
-            after = Some(*last);
-        }
-        Some(count)
-    }
-
     async fn objects_after(&self, after: Option<ObjectId>) -> Vec<ObjectId> {
         let view = self.view();
         blocking(move || {

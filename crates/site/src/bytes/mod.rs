@@ -10,6 +10,7 @@ mod allowance;
 mod awaiting;
 mod cargo;
 mod damage;
+mod departure;
 mod fill;
 mod guarantee;
 mod history;
@@ -36,14 +37,15 @@ use hawser_content::{self as content, Purpose, Store};
 use hawser_model::Content;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::{NodeStatus, Role, Site};
 pub use cargo::Cargo;
-pub use damage::Damage;
+pub use damage::{Damage, holds_sound};
+pub use departure::Departure;
 pub(crate) use fill::{Filled, Filling};
 pub(crate) use guarantee::release_history;
-pub(crate) use last_copies::{Thinning, note_thinning};
+pub(crate) use last_copies::{OnlyCopies, Thinning, note_thinning};
 use pull::{Goal, Trouble};
 pub use reach::SitePin;
 pub(crate) use retired::Retired;
@@ -107,6 +109,8 @@ pub(crate) struct Keeper {
     /// Contents that a read found lacking. At most [`fill::MAX_SUSPECTS`].
     missed: Mutex<Vec<Content>>,
     shares: share::Queues,
+    /// To whoever stages programs' writes on this node.
+    departures: Mutex<Option<mpsc::Sender<Departure>>>,
     findings: Mutex<damage::Findings>,
 }
 
@@ -130,6 +134,7 @@ impl Keeper {
             missed: Mutex::default(),
             findings: Mutex::default(),
             shares: Default::default(),
+            departures: Mutex::default(),
         }
     }
 }
@@ -233,11 +238,7 @@ impl Site {
     pub async fn try_hold(&self, content: Content) -> bool {
         self.mend().await;
         self.pull(vec![Goal::Hold(content, Purpose::Repair)], Vec::new(), None).await.is_ok()
-            && self
-                .with_store(move |store| {
-                    store.damaged().is_empty() || store.has_damage_in(content).is_ok_and(|it| !it)
-                })
-                .await
+            && self.with_store(move |store| matches!(holds_sound(store, content), Ok(true))).await
     }
 
     /// Whether every node has said that it cannot supply some of `content`. A store that fails has said nothing.

@@ -311,7 +311,16 @@ impl Site {
     /// The replies of all the neighbours that are up. `None` unless each has answered, and they and this node
     /// are a majority.
     pub(super) async fn ask_all<R: DeserializeOwned>(&self, request: &Give) -> Option<Vec<R>> {
-        let (mut nodes, request) = (self.nodes(), Bytes::from(codec::encode(request)));
+        self.ask_all_of(self.nodes(), request).await
+    }
+
+    /// Likewise, for a caller that must know which of the `nodes` were taken to be up. The replies are in their order.
+    pub(super) async fn ask_all_of<R: DeserializeOwned>(
+        &self,
+        mut nodes: Vec<NodeStatus>,
+        request: &Give,
+    ) -> Option<Vec<R>> {
+        let request = Bytes::from(codec::encode(request));
         nodes.retain(|node| node.role != Role::Down);
         let up = Vec::from_iter(nodes.iter().map(|node| node.member.id));
         self.0.log.group().borrow().is_majority(&up).then_some(())?;

@@ -11,6 +11,7 @@ use hawser_model::{Content, NodeId, codec};
 use hawser_net::Service;
 use serde::{Deserialize, Serialize};
 
+use super::last_copies::sound_among;
 use super::pull::{Goal, Trouble};
 use super::wholesale::PIECES_PER_BATCH;
 use super::{BytesError, MESSAGE_BYTES, room};
@@ -64,6 +65,10 @@ pub(super) enum Give {
     Pieces(Option<PackPiece>),
     /// The reply is `Vec<Blob>`.
     Piece(PackPiece),
+    /// The reply is `Vec<bool>`: whether it [has a sound copy](super::holds_sound) of each.
+    Sound(Vec<Content>),
+    /// This proposal is to remove you. The reply is `bool`: whether it has saved all writes, and takes no more.
+    LastWrites(u64),
 }
 
 impl Site {
@@ -112,8 +117,12 @@ impl Site {
 
     pub(crate) async fn give(self, from: NodeId, request: Bytes) -> Bytes {
         let request = codec::decode(&request);
-        if let Ok(Give::Unnamed) = request {
-            self.confirmed().await;
+        match request {
+            Ok(Give::LastWrites(proposal)) => {
+                return codec::encode(&self.save_last_writes(proposal).await).into();
+            }
+            Ok(Give::Unnamed | Give::Sound(_)) => drop(self.confirmed().await),
+            _ => {}
         }
         let site = self.clone();
         let lend = |site: &Site, from, content| {
@@ -134,6 +143,9 @@ impl Site {
             Ok(Give::Census(contents)) => {
                 let has = contents.into_iter().map(|content| store.is_stored(content.into()));
                 has.collect::<Result<Vec<_>, _>>().map(|has| codec::encode(&has)).unwrap_or_default()
+            }
+            Ok(Give::Sound(contents)) => {
+                sound_among(store, &contents).map(|has| codec::encode(&has)).unwrap_or_default()
             }
             Ok(Give::Unnamed) => codec::encode(&site.0.keeper.secured.lock().list(store)),
             Ok(Give::Filling(proposal)) => codec::encode(&site.prepare_for(proposal)),
@@ -161,7 +173,7 @@ impl Site {
                 lend(&site, from, content);
                 store.holds(content).map(|holds| codec::encode(&holds)).unwrap_or_default()
             }
-            Err(_) => Vec::new(),
+            Ok(Give::LastWrites(_)) | Err(_) => Vec::new(),
         };
         self.with_store(move |store| answer(&store.without_waiting())).await.into()
     }

@@ -1,5 +1,6 @@
 //! Changes of voters, and the bytes that they must not leave behind.
 
+use hawser_site::RemoveError;
 use hawser_site::testing::{Group, until};
 
 use super::bytes::{flip_a_stored_byte, holds, save, write};
@@ -77,4 +78,30 @@ async fn a_new_node_copies_the_rest_of_a_file_with_a_bad_chunk() {
     assert!(
         soon(group.site(node).read(content, 1 << 20, usize::MAX >> 1)).await.unwrap() == bytes[1 << 20..]
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_node_stays_if_the_other_copy_turns_out_to_be_damaged() {
+    let mut group = Group::start(3).await;
+    group.starve(2, true);
+    save(&group.site(0), "a", 3 << 20).await;
+    let dead = group.site(0).node();
+    group.stop(0).await;
+    flip_a_stored_byte(&group, 1, 500_000);
+    group.starve(2, false);
+    let removed = soon(group.site(1).remove_node(dead, false, drop)).await;
+    assert_eq!(removed, Err(RemoveError::OnlyCopies(1)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_cannot_save_its_open_files_stays_and_takes_writes_again() {
+    let group = Group::start(3).await;
+    let leaver = group.site(2);
+    let mut departures = leaver.departures();
+    for on in [group.site(0), leaver.clone()] {
+        let refuse = async { departures.recv().await.unwrap().answer(false).await };
+        let (removed, ()) =
+            soon(async { tokio::join!(on.remove_node(leaver.node(), false, drop), refuse) }).await;
+        assert_eq!(removed, Err(RemoveError::Unsaved));
+    }
 }
