@@ -69,26 +69,38 @@ impl Queue {
         self.waiters.iter().find(|waiter| waiter.ticket == ticket)
     }
 
-    fn called(&self, rows: &dyn Rows) -> Vec<&Waiter> {
-        let held = if self.waiters.is_empty() { Vec::new() } else { table::holdings(rows, self.file) };
-        let mut called: Vec<&Waiter> = Vec::new();
-        for waiter in &self.waiters {
-            let mut ahead = held.iter().chain(called.iter().map(|earlier| &earlier.asks));
+    fn held(&self, rows: &dyn Rows) -> Vec<Holding> {
+        if self.waiters.is_empty() { Vec::new() } else { table::holdings(rows, self.file) }
+    }
+
+    /// Each costs a reading of all that is held, so they are worked out only as they are taken.
+    fn called<'a>(&'a self, rows: &'a dyn Rows) -> impl Iterator<Item = &'a Waiter> {
+        let (held, mut called) = (self.held(rows), Vec::new());
+        self.waiters.iter().filter(move |&waiter| {
             // The first test reads no row, and as a rule leaves one waiter for the second.
-            if ahead.all(|other| other.blocks(&waiter.asks).is_none())
-                && table::in_the_way(rows, self.file, waiter.place.as_ref(), &waiter.asks).next().is_none()
-            {
-                called.push(waiter);
-            }
-        }
-        called
+            let is_called = is_clear_of(held.iter().chain(called.iter().copied()), waiter)
+                && table::in_the_way(rows, self.file, waiter.place.as_ref(), &waiter.asks).next().is_none();
+            called.extend(is_called.then_some(&waiter.asks));
+            is_called
+        })
     }
 
     /// Whether `waiter` must let an earlier one go first.
     pub fn is_ahead_of(&self, rows: &dyn Rows, waiter: &Waiter) -> bool {
-        let before = self.waiters.iter().take_while(|earlier| earlier.ticket != waiter.ticket);
-        let earlier = Self { file: self.file, waiters: before.cloned().collect() };
-        earlier.called(rows).iter().any(|called| called.asks.blocks(&waiter.asks).is_some())
+        let before = self.waiters.iter().take_while(|earlier| earlier.ticket != waiter.ticket).count();
+        // This runs in the site log. Only those matter from whom a chain of conflicts leads to `waiter`.
+        let (held, mut waiters) = (self.held(rows), Vec::<Waiter>::new());
+        for earlier in self.waiters[..before].iter().rev() {
+            if [waiter].into_iter().chain(&waiters).any(|later| earlier.asks.blocks(&later.asks).is_some())
+                && is_clear_of(&held, earlier)
+            {
+                waiters.push(earlier.clone());
+            }
+        }
+        waiters.reverse();
+        Self { file: self.file, waiters }
+            .called(rows)
+            .any(|called| called.asks.blocks(&waiter.asks).is_some())
     }
 
     /// Puts `waiter` last, unless it has a place.
@@ -105,7 +117,7 @@ impl Queue {
 
     /// Removes all the waiters of the node whose `ticket` is still called.
     pub fn pass_over(self, txn: &mut Txn, ticket: Ticket) {
-        let late = self.called(txn).into_iter().find(|it| it.ticket == ticket).map(|it| it.asks.node);
+        let late = self.called(txn).find(|it| it.ticket == ticket).map(|it| it.asks.node);
         self.remove(txn, |waiter| Some(waiter.asks.node) == late);
     }
 
@@ -121,6 +133,10 @@ impl Queue {
             Self { file: Ino(file), waiters }.remove(txn, |waiter| waiter.asks.node == node);
         }
     }
+}
+
+fn is_clear_of<'a>(ahead: impl IntoIterator<Item = &'a Holding>, waiter: &Waiter) -> bool {
+    ahead.into_iter().all(|other| other.blocks(&waiter.asks).is_none())
 }
 
 /// This node's waiters. One task reads each queue for all of them, and wakes only those that are called.
@@ -169,7 +185,7 @@ impl Site {
         let rows = self.view();
         sleepers.retain(|&file, sleepers| {
             let queue = Queue::of(&rows, file);
-            let called = Vec::from_iter(queue.called(&rows).iter().map(|waiter| waiter.ticket));
+            let called = Vec::from_iter(queue.called(&rows).map(|waiter| waiter.ticket));
             let mut waiting = HashSet::<Ticket>::from_iter(queue.waiters.iter().map(|waiter| waiter.ticket));
             called.iter().for_each(|ticket| _ = waiting.remove(ticket));
             // Dropping the sender wakes.
