@@ -22,6 +22,9 @@ const DAY_SECONDS: u64 = 86_400;
 const WEEK: Duration = Duration::from_secs(7 * DAY_SECONDS);
 pub(super) const ROOT: u32 = 0;
 
+/// Clocks that differ by less than this count as agreeing.
+const CLOCK_SLACK_SECONDS: i64 = 600;
+
 /// How many frontiers a [`Diary`] notes in one period.
 const NOTES: u32 = 32;
 
@@ -47,14 +50,17 @@ pub(super) struct Guarantee {
     /// What has been here for the period. A stamp alone does not say, since any site's clock may be wrong.
     expired: Frontier,
     released: Released,
+    /// What may be over a day old, whatever this node's clock says.
+    #[serde(skip)]
+    aged: Frontier,
 }
 
 impl Guarantee {
-    /// `expired` is what a [`Diary`] knows to be so.
-    fn new(view: &View, expired: &Frontier) -> Self {
+    /// `expired` and `aged` are what a [`Diary`] knows to be so.
+    fn new(view: &View, expired: &Frontier, aged: Frontier) -> Self {
         let (now, period) = (Time::from(SystemTime::now()), period(view));
         let expired = view.log().frontier_before(period, now).join(expired);
-        Self { now_seconds: now.parts().0, period, expired, released: released(view) }
+        Self { now_seconds: now.parts().0, period, expired, released: released(view), aged }
     }
 
     pub fn protection(&self, past: &Past) -> Protection {
@@ -63,7 +69,10 @@ impl Guarantee {
         let has_expired = is_before(&self.expired) && !self.is_recent(ended.seconds);
         let is_released =
             [None, Some(saved.uid)].iter().filter_map(|whose| self.released.get(whose)).any(is_before);
-        let is_new = self.now_seconds.saturating_sub(saved.seconds) < DAY_SECONDS as i64
+        let is_age_known = !self.aged.covers(saved.site, past.saved_at)
+            && saved.seconds.max(ended.seconds) < self.now_seconds.saturating_add(CLOCK_SLACK_SECONDS);
+        let is_new = is_age_known
+            && self.now_seconds.saturating_sub(saved.seconds) < DAY_SECONDS as i64
             && ended.seconds.abs_diff(saved.seconds) < DAY_SECONDS;
         // Root may be deleting what ransomware has left, so the versions before that keep their protection.
         let is_deleted_by_root = past.deleter == Some(ROOT);
@@ -80,7 +89,7 @@ impl Guarantee {
 
     /// Whether nothing has expired or been released between the two.
     pub fn is_like(&self, other: &Self) -> bool {
-        *self == Self { now_seconds: self.now_seconds, ..other.clone() }
+        *self == Self { now_seconds: self.now_seconds, aged: self.aged.clone(), ..other.clone() }
     }
 
     fn is_recent(&self, seconds: i64) -> bool {
@@ -102,6 +111,9 @@ fn period(view: &View) -> Duration {
 pub(super) struct Diary {
     notes: VecDeque<(Instant, Frontier)>,
     expired: Frontier,
+    /// What has been here for a day, or since before the clock last went back.
+    aged: Frontier,
+    clock_seconds: i64,
 }
 
 impl Diary {
@@ -109,6 +121,14 @@ impl Diary {
         let period = period(view);
         if self.notes.back().is_none_or(|(at, _)| at.elapsed() >= period / NOTES) {
             self.notes.push_back((Instant::now(), view.log().frontier()));
+        }
+        let (now_seconds, _) = Time::from(SystemTime::now()).parts();
+        if std::mem::replace(&mut self.clock_seconds, now_seconds) > now_seconds + CLOCK_SLACK_SECONDS {
+            self.aged = view.log().frontier();
+        } else if let Some((_, then)) =
+            self.notes.iter().rfind(|(at, _)| at.elapsed().as_secs() >= DAY_SECONDS)
+        {
+            self.aged = self.aged.clone().join(then);
         }
         while let Some((_, frontier)) = self.notes.pop_front_if(|(at, _)| at.elapsed() >= period) {
             self.expired = frontier;
@@ -129,8 +149,15 @@ pub(crate) fn release_history(txn: &mut Txn, user: Option<u32>, up_to: &Frontier
 
 impl Site {
     pub(super) async fn guarantee(&self) -> Guarantee {
-        let (view, expired) = (self.view(), self.0.keeper.room.diary.lock().expired.clone());
-        blocking(move || Guarantee::new(&view, &expired)).await
+        let (view, site) = (self.view(), self.clone());
+        blocking(move || {
+            let mut diary = site.0.keeper.room.diary.lock();
+            diary.update(&view);
+            let (expired, aged) = (diary.expired.clone(), diary.aged.clone());
+            drop(diary);
+            Guarantee::new(&view, &expired, aged)
+        })
+        .await
     }
 
     /// Lets this site's disks give up, as they need room, the versions that have been replaced or deleted so far: those
@@ -160,6 +187,7 @@ pub(super) mod tests {
             content: Content { size: 10, ..Content::EMPTY },
             saved,
             ended,
+            saved_at: Lamport(3),
             ended_at: Lamport(5),
             deleter: None,
         }
@@ -199,6 +227,15 @@ pub(super) mod tests {
         assert_eq!(protection(5, 169), Protection::None);
         assert_eq!(protection(5, 167), Protection::Full);
         assert_eq!(protection(4, 169), Protection::Full);
+    }
+
+    #[test]
+    fn a_version_is_new_only_if_the_clock_has_not_gone_back() {
+        let protection = |aged, saved, ended| {
+            Guarantee { aged: up_to(aged), ..guarantee(0) }.protection(&past((ALICE, saved), (ALICE, ended)))
+        };
+        assert_eq!(protection(2, 2, 1), Protection::Own(ALICE));
+        assert_eq!([protection(3, 2, 1), protection(0, 2, -1), protection(0, -2, -3)], [Protection::Full; 3]);
     }
 
     #[test]

@@ -16,6 +16,8 @@ pub struct Past {
     pub content: Content,
     /// Who saved it.
     pub saved: Stamp,
+    /// The timestamp of the entry that did so.
+    pub saved_at: Lamport,
     /// Who saved over it, or else deleted it.
     pub ended: Stamp,
     /// The timestamp of the entry that did so.
@@ -93,7 +95,14 @@ fn past(object: Option<&Object>, mut versions: Vec<OldVersion>) -> Vec<Past> {
         let end = end.or(deleted.map(|it| (it.by, it.lamport)));
         let (ended, ended_at) = end.or((!is_head).then_some((version.by, version.lamport)))?;
         let deleter = deleted.filter(|it| !it.absorbed).map(|it| it.by.uid);
-        Some(Past { content: version.body.bytes_apart()?, saved: version.by, ended, ended_at, deleter })
+        Some(Past {
+            content: version.body.bytes_apart()?,
+            saved: version.by,
+            saved_at: version.lamport,
+            ended,
+            ended_at,
+            deleter,
+        })
     });
     past.collect()
 }
