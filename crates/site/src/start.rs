@@ -141,6 +141,7 @@ impl Site {
         site.serve_trials();
         site.serve_bytes();
         site.spawn(site.clone().tend_reserve());
+        site.spawn(site.clone().make_room_to_catch_up());
         site.spawn(site.clone().arrive(config.genesis, config.site, config.tenure));
         site.spawn(site.clone().offload());
         site.spawn(site.clone().usher());

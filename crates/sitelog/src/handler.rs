@@ -156,10 +156,12 @@ impl Node {
         let mut spool = self.spool.clone().lock_owned().await;
         match part {
             SnapshotPart::Chunk { offset, bytes } => {
-                let added =
-                    tokio::task::spawn_blocking(move || spool.add(&self.config.dir, id, offset, &bytes));
-                let added =
-                    added.await.ok()?.inspect_err(|error| tracing::warn!("cannot spool a snapshot: {error}"));
+                let dir = self.config.dir.clone();
+                let added = tokio::task::spawn_blocking(move || spool.add(&dir, id, offset, &bytes));
+                let added = added.await.ok()?.inspect_err(|error| {
+                    tracing::warn!("cannot spool a snapshot: {error}");
+                    self.write_failed.notify_waiters();
+                });
                 added.ok()?.then_some(Response::Done)
             }
             SnapshotPart::Install { bytes, vote, meta } => {

@@ -70,6 +70,8 @@ pub(crate) struct Node {
     pub executing: Arc<Delay>,
     pub clock: parking_lot::Mutex<Clock>,
     pub spool: Arc<tokio::sync::Mutex<Spool>>,
+    /// See [`SiteLog::write_failed`](crate::SiteLog::write_failed).
+    pub write_failed: tokio::sync::Notify,
     pub loan: tokio::sync::Mutex<Option<Loan>>,
     /// Held by the leader for the length of a change of membership.
     pub changing: tokio::sync::Mutex<()>,

@@ -263,6 +263,7 @@ impl SiteLog {
             executing: Arc::default(),
             clock: Clock::new().into(),
             spool: Arc::default(),
+            write_failed: tokio::sync::Notify::new(),
             loan: tokio::sync::Mutex::default(),
             changing: tokio::sync::Mutex::default(),
             recoveries,
@@ -399,6 +400,11 @@ impl SiteLog {
     /// Says that a snapshot takes about as long as so many `bytes` of log. For a large state, more is kept for a node that is away.
     pub fn note_snapshot_cost(&self, bytes: u64) {
         self.node().snapshot_cost.store(bytes, Ordering::Relaxed);
+    }
+
+    /// Waits until this node next fails to store entries, their rows or a snapshot, as a rule for lack of room.
+    pub async fn write_failed(&self) {
+        self.node().write_failed.notified().await;
     }
 
     /// How far this node has applied the log.

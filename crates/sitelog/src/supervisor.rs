@@ -85,11 +85,13 @@ pub(crate) async fn run(
             Ok(next) => order = next,
             Err(error) => {
                 tracing::error!("this node has stopped applying the site log, and will keep trying: {error}");
+                node.write_failed.notify_waiters();
                 tokio::time::sleep(REOPEN_AFTER).await;
             }
         }
         while let Err(error) = node.machine.open().await {
             tracing::debug!("cannot reopen the state machine yet: {error}");
+            node.write_failed.notify_waiters();
             tokio::time::sleep(REOPEN_AFTER).await;
         }
         node.ready.send_replace(false);

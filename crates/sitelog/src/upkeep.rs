@@ -82,6 +82,9 @@ pub(crate) async fn watch_peers(node: Arc<Node>) {
             loan.take_if(|loan| loan.is_abandoned());
         }
         node.link.deaf.store(!node.hears_majority(DEAF_AFTER), Ordering::Relaxed);
+        if node.store.writer().is_stalled() {
+            node.write_failed.notify_waiters();
+        }
         node.measure_pace();
         node.publish_group();
         tokio::time::sleep(if node.standing() == Standing::Trusted { PERIOD } else { PERIOD / 4 }).await;

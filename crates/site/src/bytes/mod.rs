@@ -25,6 +25,7 @@ mod search;
 mod secure;
 mod serve;
 mod share;
+mod stranded;
 mod usage;
 mod wholesale;
 
@@ -109,6 +110,7 @@ pub(crate) struct Keeper {
     /// Contents that a read found lacking. At most [`fill::MAX_SUSPECTS`].
     missed: Mutex<Vec<Content>>,
     shares: share::Queues,
+    listings: stranded::Listings,
     /// To whoever stages programs' writes on this node.
     departures: Mutex<Option<mpsc::Sender<Departure>>>,
     findings: Mutex<damage::Findings>,
@@ -134,6 +136,7 @@ impl Keeper {
             missed: Mutex::default(),
             findings: Mutex::default(),
             shares: Default::default(),
+            listings: Mutex::default(),
             departures: Mutex::default(),
         }
     }

@@ -68,14 +68,18 @@ pub(super) struct Room {
 }
 
 /// The first half of a round.
-struct Swept {
+pub(super) struct Swept {
     /// `None` if the sweep failed.
-    waste: Option<Waste>,
-    started: Instant,
+    pub waste: Option<Waste>,
+    pub started: Instant,
 }
 
-fn cannot_reclaim(error: &hawser_content::Error) {
+pub(super) fn cannot_reclaim(error: &hawser_content::Error) {
     tracing::warn!(%error, "cannot reclaim disk space just now");
+}
+
+pub(super) fn is_filling(space: &Space) -> bool {
+    space.free_bytes < space.total_bytes / 4
 }
 
 /// Whether other sites' work is about to stop for lack of space.
@@ -159,7 +163,7 @@ impl Site {
             let has_leisure =
                 ended_at.elapsed() >= leisure.max(took * 4).max(LEISURE_PER_ITEM.saturating_mul(items));
             let written_bytes = activity().1 - last_activity.1;
-            let is_filling = space.is_some_and(|space| space.free_bytes < space.total_bytes / 4);
+            let is_filling = space.as_ref().is_some_and(is_filling);
             let has_grown = space.is_some_and(|space| written_bytes > space.total_bytes / 50);
             let is_tight = space.as_ref().and_then(shortfall).is_some();
             if pressed_at.take_if(|at| at.elapsed() >= CLEARING_UP_LASTS).is_some()
@@ -337,7 +341,7 @@ impl Site {
 
     /// Tells the calls that wait for `round` what is to be had, and frees it. It ends early for a call that
     /// needs a newer sweep, since the next finds the same waste.
-    async fn compact(&self, effort: Effort, Swept { waste, started }: Swept, round: Option<u64>) {
+    pub(super) async fn compact(&self, effort: Effort, Swept { waste, started }: Swept, round: Option<u64>) {
         let (room, mut waste) = (&self.0.keeper.room, waste.unwrap_or_default());
         let report = |waste: &Waste| round.map(|round| room.rounds.report(round, waste.bytes()));
         report(&waste);

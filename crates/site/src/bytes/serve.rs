@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::last_copies::sound_among;
 use super::pull::{Goal, Trouble};
+use super::stranded::Roots;
 use super::wholesale::PIECES_PER_BATCH;
 use super::{BytesError, MESSAGE_BYTES, room};
 use crate::Site;
@@ -69,6 +70,8 @@ pub(super) enum Give {
     Sound(Vec<Content>),
     /// This proposal is to remove you. The reply is `bool`: whether it has saved all writes, and takes no more.
     LastWrites(u64),
+    /// The reply is `(Option<ObjectId>, Vec<Content>)`: where a page of objects ends, and what must be kept for them.
+    Roots(Roots),
 }
 
 impl Site {
@@ -120,6 +123,9 @@ impl Site {
         match request {
             Ok(Give::LastWrites(proposal)) => {
                 return codec::encode(&self.save_last_writes(proposal).await).into();
+            }
+            Ok(Give::Roots(roots)) => {
+                return self.list_roots(roots).await.map(|it| codec::encode(&it)).unwrap_or_default().into();
             }
             Ok(Give::Unnamed | Give::Sound(_)) => drop(self.confirmed().await),
             _ => {}
@@ -173,7 +179,7 @@ impl Site {
                 lend(&site, from, content);
                 store.holds(content).map(|holds| codec::encode(&holds)).unwrap_or_default()
             }
-            Ok(Give::LastWrites(_)) | Err(_) => Vec::new(),
+            Ok(Give::LastWrites(_) | Give::Roots(_)) | Err(_) => Vec::new(),
         };
         self.with_store(move |store| answer(&store.without_waiting())).await.into()
     }
