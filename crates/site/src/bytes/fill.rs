@@ -309,6 +309,11 @@ impl Site {
         let (down, up): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.role == Role::Down);
         let down =
             down.into_iter().filter(|node| up.iter().all(|it| it.member.address != node.member.address));
+        // What was on a majority is on one of the whole neighbours, unless the rest are a majority too.
+        let mut rest = Vec::from_iter(nodes.iter().map(|node| node.member.id));
+        let is_whole = |it: &NodeStatus| it.member.id != self.node() && self.0.log.serves(it.member.id);
+        rest.retain(|&id| !up.iter().any(|it| it.member.id == id && is_whole(it)));
+        let down = down.filter(|node| !node.voter || self.0.log.is_majority(&rest));
         down.map(|node| node.member.id).filter(|&id| !self.0.log.is_newcomer(id)).collect()
     }
 
