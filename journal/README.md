@@ -69,7 +69,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [A vessel's return to a large fleet](return-to-a-fleet.md)
 - [A hundred sites, on several machines](a-hundred-sites.md)
 - [What is fresh, and what comes first in a long backlog](fresh-saves.md)
-- [A fresh save passes a long log, as a preview](previews.md)
+- [Previews, by which a fresh save passed a long log, and why they went](previews.md)
 - [Why the first saves after link-up waited](first-saves-after-link-up.md)
 - [One pacer for a site's link: tried, and not kept](one-pacer.md)
 - [The log's bytes on a slow link](log-on-a-slow-link.md)

@@ -87,7 +87,7 @@ their places, which is up to 64 MiB for each class.
 
 ## Passing the log: first thoughts
 
-It has [since been built](previews.md), in another way. A fresh save then still waited for its own entry. At about 55 bytes each, 2 Mbit/s carries some 4,500 a second, so the target of 10 s holds up to about 30,000.
+It has since been [built in another way, and taken out](previews.md). A fresh save then still waited for its own entry. At about 55 bytes each, 2 Mbit/s carries some 4,500 a second, so the target of 10 s holds up to about 30,000.
 These options were judged from the code alone. None has been through the simulator.
 
 - **The net change, by `replica/src/transfer`.** It answers from the state at one moment, so a later save waits for all of it, and for the adoption. It also brings

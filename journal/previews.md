@@ -1,4 +1,21 @@
-# A fresh save passes a long log, as a preview
+# Previews, by which a fresh save passed a long log, and why they went
+
+Previews were never released. Commit 46573afe has their code, tests and manual. All sections but the first tell how things were then.
+
+## Why they went
+
+- They lost saves in three ways that were found and mended one by one, and about one new simulator seed in a thousand still failed, each for another reason.
+- A site that gave up on the log made other sites' saves its own, by a timer. That left needless copies and [a twin of a directory](bugs/moved-directory-shows-twice.md), and once [stopped a fleet of a hundred sites](a-hundred-sites.md#adoptions-that-feed-on-each-other).
+- A site that showed a preview could not be compared with the reference, so the simulator's strongest check was off where the code was hardest.
+- Every reader of the tree had to choose between two states of an object, and every writer of the log had to mind entries that waited.
+
+A switch was the other option. It would have kept the second state in every path, with fewer tests passing through it.
+
+**The cost** is freshness. A save waits for the log before it, as at ffea39cb: at 2 Mbit/s that is over 10 s beyond 30,000 entries, and about four minutes behind a million, where a preview took 2 to 16 s.
+It still passes the backlog of content. Rows that 46573afe has stored may not open, and it cannot share a fleet with a later commit. No release's data is affected.
+
+**The tests** of the mechanism went with it: `tools/sim/tests/all/previews.rs`, seven histories that were written by hand, and five stories. The histories from seeds stay, with a meeting in place of each preview.
+The 500 seeds from 2^40 still run, and every site in them is now compared with the reference. The audit's run with long logs is `--backlog`.
 
 ## The problem
 

@@ -1,5 +1,5 @@
 # A directory that two sites had moved also stayed, empty, where it had been
-Status: open
+Status: fixed
 
 **How it showed.** Once, in the audit's `--previews --seed 3020` at 367fc3fe. Oslo made the directory at 144 s. At 172 s, a second after all its nodes had restarted and its link had come back, it moved it to `tree/`.
 Bergen moved things into it there. Oslo moved it on at 181 s, and Bergen elsewhere at 186 s, which was skipped with a `move-move` record.
@@ -14,5 +14,5 @@ In the end every site had it, with its files, where Oslo had put it, and an empt
 
 Adoption is older than 51a61d31. Nothing points to 4b36c457 or 471dcfb8. It is not known which site made the twin, or whether it was right to give up on the entries.
 
-**Fix.** None was tried. A directory could have an echo too, which moves the twin to wherever the original is once its entries have come.
-**Test.** None. To try: preview a new directory, move it at its own site, have the other site adopt it, and then deliver the log.
+**Fix.** [Previews have been taken out](../previews.md#why-they-went), so no site makes another's directory again.
+**Test.** The audit's `--backlog` is the same run. It never showed this at will.

@@ -9,4 +9,4 @@ Reading the save's entry cannot do, since a trace showed the backup in an earlie
 A preview reads the entries by which other sites have saved over or deleted the file, which it finds by their timestamps, and goes on with each backup's own (`tree/src/ahead/backups.rs`). An index of files by their bytes would have cost every catch-up a row for each file.
 The search by name stays for grafts, which have no entries, and for slow saves that older releases have logged.
 **Cost.** One operation in a slow save with a backup. A file with over 4,096 old versions, some of them another site's, waits for the log.
-**Test.** `tests/defects/simulated/relayed-preview-lacks-moved-backup.sh`
+**Test.** It went [with previews](../previews.md#why-they-went). Commit 46573afe has it.

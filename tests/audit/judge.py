@@ -508,12 +508,6 @@ def judge(calls):
     return dict(court.broken), court.tried
 
 
-def without_previews(calls):
-    """The ends of the long log at which no site was seen to show a change ahead of it."""
-    ends = {"aboard" if call.site in VESSELS else "ashore" for call in calls if call.op == "previewed" and call.most}
-    return sorted({"aboard", "ashore"} - ends) if "long-log" in calls[0].kinds else []
-
-
 def report(calls):
     if not any(call.op == "end" for call in calls):
         print("could not be tried: the record is unfinished")
@@ -530,8 +524,4 @@ def report(calls):
     idle = set(calls[0].nodes) - {call.node for call in calls if call.op == "list" and call.ok}
     if idle and not broken:
         print("could not be tried: nothing was read at", idle)
-    if "long-log" in calls[0].kinds:
-        print("most changes previewed at once:", {call.site: call.most for call in calls if call.op == "previewed"})
-    if (ends := without_previews(calls)) and not broken:
-        print("could not be tried: nothing was previewed", " or ".join(ends))
-    return 1 if broken else 2 if idle or ends else 0
+    return 1 if broken else 2 if idle else 0

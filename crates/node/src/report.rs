@@ -113,9 +113,6 @@ pub struct SiteReport {
     /// What counts toward that so far.
     #[serde(default, with = "Added::<4924>")]
     pub link_budget_used_bytes: Option<u64>,
-    /// Other sites' changes that it shows ahead of its log.
-    #[serde(default, with = "Added::<5391>")]
-    pub previewed_changes: u64,
 }
 
 /// One node of the site.

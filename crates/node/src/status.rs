@@ -43,10 +43,9 @@ impl Node {
                 log.acknowledged_by(view.site())
             }
             .0,
-            tentative_entries: log.tentative_entries() + view.drafts().len() as u64 + view.lead().steps,
+            tentative_entries: log.tentative_entries() + view.drafts().len() as u64,
             incoming_bytes: frozen.iter().fold(totals.incoming_bytes, |sum, it| sum.saturating_add(it.bytes)),
             incoming_files: totals.incoming_files + frozen.len() as u64,
-            previewed_changes: view.lead().grafts,
             outgoing_bytes: totals.outgoing_bytes,
             open_conflicts: block_in_place(|| self.conflicts.by_directory(caller, &view).values().sum()),
             tree_digest: totals.digest.to_string(),

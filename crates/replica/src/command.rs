@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::ingest::may_admit;
 use crate::log::{FIRST_RUN, OriginRow};
 use crate::writer::{Writer, WriterIfNeeded};
-use crate::{Batch, BatchError, Claim, Log, ahead, office, reclaim, rehearsal, transfer};
+use crate::{Batch, BatchError, Claim, Log, office, reclaim, rehearsal, transfer};
 
 /// An effort that takes some ten milliseconds: how many tentative operations one command may redo.
 pub const EFFORT: u64 = 4096;
@@ -132,15 +132,6 @@ pub enum Command {
     LandDelivered(Seen),
     /// Like [`Self::Lose`] at the primary, for versions that are only damaged, and so go on being shown there.
     Disown(Vec<(Seen, Option<Seen>)>),
-    /// Shows fresh saves ahead of the log.
-    Preview {
-        /// The peer that has sent them.
-        via: hawser_model::SiteId,
-        /// At most [`crate::MAX_PREVIEWS`].
-        previews: hawser_tree::Previews,
-    },
-    /// Deals with what is shown ahead of the log.
-    Unwind(ahead::Unwinding),
 }
 
 /// What a command returns.
@@ -155,8 +146,6 @@ pub enum Reply {
     Item(Item),
     /// How it went for each thing in an import.
     Imported(Vec<Result<(), CallError>>),
-    /// How it went for each preview.
-    Previewed(Vec<Result<(), hawser_tree::Declined>>),
 }
 
 /// Why a command changed nothing.
@@ -269,7 +258,6 @@ pub fn execute_for(caller: Option<Stopwatch>, rows: &dyn Rows, now: Time, comman
         (Command::Ingest { effort, .. } | Command::OpenEpoch { effort }, true) => {
             return rehearsal::execute(rows, now, command, (*effort).max(1));
         }
-        (Command::Preview { via, previews }, true) => return ahead::accept(rows, now, *via, previews),
         (Command::Transfer { .. }, true) if rehearsal::is_in_the_way(rows) => {
             return Executed::unchanged(Ok(Reply::Again));
         }
@@ -314,11 +302,10 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
                 *origin != tree.view().origin() && OriginRow::load(tree.rows(), *origin).held == 0
             };
             let origin = origins.into_iter().find(unused).expect("there are more nonces than restarts");
-            let ended = tree.view().origin();
             tree.change_origin(origin);
             writer.head.committing &= !cold;
             if *cold {
-                tree.start_cold(ended, writer.head.lamport);
+                tree.start_cold(writer.head.lamport);
             }
             // What was right to do in its last life, such as opening an epoch, may not be in this.
             rehearsal::abandon(tree.txn());
@@ -378,8 +365,6 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::Transfer { id, step } => transfer::step(tree, writer, *id, step)?,
         Command::Fleet(change) => change_fleet(tree, writer, change)?,
         Command::SaveForgotten(versions) => tree.save_forgotten(versions, writer),
-        Command::Preview { .. } => unreachable!("each has a tree of its own"),
-        Command::Unwind(unwinding) => ahead::unwind(tree, writer, unwinding),
         Command::Tend => writer.tend(tree),
         Command::Recognise(claim) if claim.is_signed(tree.view().genesis()) => writer.recognise(tree, *claim),
         Command::Recognise(_) => return Err(FleetError::NoAuthority.into()),

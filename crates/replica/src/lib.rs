@@ -5,7 +5,6 @@
 //! [`Exchange`] decides what to say to peers, and hands what they send back as a [`Command`].
 //! Neither has a clock, a thread or a socket.
 
-mod ahead;
 mod batch;
 mod chain;
 mod charter;
@@ -27,13 +26,12 @@ pub mod transfer;
 mod vector;
 mod writer;
 
-pub use ahead::{MAX_PREVIEWS, Unwinding};
 pub use batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, Run, Salvage};
 pub use chain::{Chain, Claim, Point, Signature, Term};
 pub use command::{Command, EFFORT, Executed, FleetError, Refusal, Reply, execute, execute_for, is_started};
 pub use exchange::{
-    Arrears, Audience, Exchange, ExchangeError, Herald, Horizon, Impasse, Keys, Lacking, Leftovers,
-    MAX_MESSAGE_BYTES, Message, Stance, Status, Undeliverable,
+    Arrears, Exchange, ExchangeError, Horizon, Impasse, Keys, Lacking, Leftovers, MAX_MESSAGE_BYTES, Message,
+    Stance, Status, Undeliverable,
 };
 pub use log::Log;
 pub use office::{is_founding_of, sign_founding, take_over};

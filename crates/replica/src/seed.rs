@@ -41,7 +41,6 @@ pub fn forget_drafts(rows: &dyn Rows, now: Time) -> Changes {
     let mut tree = Tree::open(rows, now);
     tree.forget_drafts();
     tree.forget_locks();
-    tree.forget_layers();
     tree.finish().0
 }
 

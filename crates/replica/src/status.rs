@@ -42,7 +42,7 @@ impl Log<'_> {
             .into_iter()
             .filter(|(_, count)| *count > 0)
             .flat_map(|(table, _)| self.rows.scan(table, &[], &[]));
-        drafted.chain(self.view.objects_with_steps()).chain(rows.map(|(key, _)| Key::split_object(&key).0))
+        drafted.chain(rows.map(|(key, _)| Key::split_object(&key).0))
     }
 
     /// The paths of what has a change that is not safe at the primary, or that was committed after `safe`.
@@ -74,7 +74,7 @@ impl Log<'_> {
 
     fn is_ashore(&self, seen: Seen, shown: &Place) -> bool {
         let Some(object) = committed_state(&self.view, self.rows, seen.object) else { return false };
-        let Some(found) = self.view.logged().find(&object, seen) else { return false };
+        let Some(found) = self.view.find(&object, seen) else { return false };
         let branch = &object.branches[found.branch];
         // A committed move may have taken it from where it is still shown, until a fork lands there or a lock ends.
         let has_yet_to_leave = || {

@@ -26,11 +26,8 @@ pub(crate) struct Writer {
     pub is_primary: bool,
     loaded: Head,
     regime: Regime,
-    origin: Origin,
     /// The primary has committed all that it had held back.
     opens_epoch: bool,
-    /// The log has got another life's entry, or the commit of one that it held.
-    has_taken_in: bool,
     /// The entry that is being written has only the first part of a draft.
     is_mid_draft: bool,
     /// The primary has committed an earlier one's word on bytes, which may have misled its heir.
@@ -47,22 +44,17 @@ impl Writer {
             loaded: head,
             opens_epoch: false,
             is_mid_draft: false,
-            has_taken_in: view.lead().has_layers() && crate::transfer::is_adopting(tree.rows()),
             must_name_heir_again: false,
             perhaps_lost: BTreeSet::new(),
             tail: Tail::default(),
             agenda: Agenda::default(),
             is_primary: view.is_primary(),
             regime: view.regime(),
-            origin: view.origin(),
         }
     }
 
     /// Returns whether there is anything new to tell peers.
     pub fn finish(mut self, tree: &mut Tree) -> bool {
-        if self.has_taken_in || self.head.adoptions != self.loaded.adoptions {
-            tree.check_early_moves();
-        }
         if self.opens_epoch && tree.view().is_primary() {
             self.head.committing = true;
             let opening = FleetChange::OpenEpoch(self.head.epoch + 1, tree.view().regime().tenure);
@@ -123,10 +115,7 @@ impl Writer {
         let after = sealed.after.filter(|_| last.held == 0);
         let entry = Entry {
             id: EntryId { origin, seq: last.held + 1 },
-            sealed: Sealed {
-                after,
-                ..if self.is_mid_draft || tree.view().lead().steps > 0 { last.tip.sealed } else { sealed }
-            },
+            sealed: Sealed { after, ..if self.is_mid_draft { last.tip.sealed } else { sealed } },
             lamport: Lamport(self.head.lamport.0 + 1),
             wall_seconds: tree.entry_date(),
             uid,
@@ -170,10 +159,7 @@ impl Writer {
     }
 
     /// Logs operations that no user asked for, and that do not depend on each other.
-    /// Those about versions that are only shown early are left out.
     pub fn write_all(&mut self, tree: &mut Tree, ops: &[Op]) {
-        let view = tree.view();
-        let ops = Vec::from_iter(ops.iter().filter(|op| !view.is_early(op.seen)).cloned());
         ops.chunks(TARGET_ENTRIES as usize).for_each(|ops| self.write(tree, 0, ops.to_vec(), None));
     }
 
@@ -185,8 +171,7 @@ impl Writer {
 
     /// Notes that the bytes of `versions` are here. The primary also tells the fleet.
     pub fn land(&mut self, tree: &mut Tree, versions: &[Seen]) {
-        let mut unstored = tree.land_all(versions);
-        unstored.retain(|seen| !tree.view().is_early(*seen));
+        let unstored = tree.land_all(versions);
         if unstored.is_empty() || !Self::may_store(tree) {
             return;
         }
@@ -260,7 +245,6 @@ impl Writer {
         self.perhaps_lost.extend(entry.ops.iter().filter(may_lose).map(|op| op.seen.object));
         if let Some(run) = held.run {
             self.leave_run(tree, run, id);
-            self.has_taken_in = true;
         }
         self.agenda.commit(entry, self.head.csn, held.run.is_some());
         Ok(())
@@ -370,9 +354,7 @@ impl Writer {
         self.head.lamport = self.head.lamport.max(entry.lamport);
         entry.fleet.iter().for_each(|change| office::note(tree, entry.id.origin.site, entry.lamport, change));
         tree.note_dates(entry);
-        self.has_taken_in |= entry.id.origin != self.origin;
         tree.note_attr_edits(entry);
-        tree.lift_latches(entry);
         let now = tree.now();
         self.tail.hold(tree.txn(), entry, run, now)
     }
@@ -431,7 +413,6 @@ impl Journal for Writer {
 
 impl Writer {
     fn write_draft(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>, is_its_end: bool) {
-        let Some(ops) = tree.hold_back_entry(uid, ops, self.head.lamport) else { return };
         // Only huge extended attributes on dozens of files make a draft too large for other sites to take whole.
         let (mut entry, mut bytes) = (Vec::new(), 0);
         self.is_mid_draft = true;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use hawser_model::{Added, Moment, NameRules, Origin, VersionId};
+use hawser_model::{Moment, NameRules, Origin, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::history::versions::Overlay;
@@ -31,8 +31,6 @@ pub(crate) struct Header {
     pub totals: Totals,
     pub overlay: Overlay,
     pub regime: Regime,
-    #[serde(with = "Added::<5282>")]
-    pub lead: crate::Lead,
 }
 
 /// Figures for the whole tree, kept up to date with each change.

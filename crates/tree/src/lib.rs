@@ -9,7 +9,6 @@
 //!
 //! All state is in [`storage`], and the work for a call or an operation does not grow with the tree.
 
-mod ahead;
 mod allotment;
 mod header;
 mod history;
@@ -23,9 +22,6 @@ pub mod storage;
 mod tree;
 mod view;
 
-pub use ahead::{
-    Declined, Glimpse, Lead, MAX_PREVIEW_BYTES, Preview, Previews, Prospect, Reached, Recall, Tips,
-};
 pub use allotment::Allotment;
 pub use hawser_rules::{
     Arrival, Ascent, Aside, Branch, Dismissal, Doubt, Note, NoteKind, Object, OldVersion, Position, Stamp,

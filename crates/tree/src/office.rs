@@ -172,8 +172,7 @@ impl View<'_> {
     pub(crate) fn missing_of(&self, object: ObjectId, record: &Record) -> Vec<Op> {
         let mut versions: BTreeSet<VersionId> = record.owed().collect();
         if !versions.is_empty() {
-            let older = self.superseded(object).filter(|seen| !self.is_early(*seen));
-            let older = older.filter_map(|seen| self.old_version(seen));
+            let older = self.superseded(object).filter_map(|seen| self.old_version(seen));
             let is_lacked = |old: &OldVersion| {
                 old.version.body.bytes_apart().is_some() && !record.has_reached(old.position())
             };
@@ -217,10 +216,8 @@ impl View<'_> {
         for object in BTreeSet::from_iter(missing.map(|op| op.seen.object)) {
             let record = self.record(object);
             // The word that it is stored may have come in this very batch, and so not show yet.
-            let is_held = |seen: &Seen| {
-                !self.is_early(*seen)
-                    && record.landed.iter().any(|it| it.version == seen.version && !it.is_disowned)
-            };
+            let is_held =
+                |seen: &Seen| record.landed.iter().any(|it| it.version == seen.version && !it.is_disowned);
             let here = record.landed_versions().filter(|(old, _)| old.version.body.bytes_apart().is_some());
             let here = here.map(|(old, _)| Seen { object, version: old.version.id });
             ops.extend(here.filter(is_held).map(|seen| Op { seen, action: Action::Stored }));

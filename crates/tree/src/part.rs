@@ -32,7 +32,6 @@ impl Record {
     pub(crate) fn stands_alone(&self) -> bool {
         self.sketch.is_none()
             && self.births.is_empty()
-            && self.ahead.is_none()
             && !self.object.as_ref().is_some_and(Object::is_directory)
     }
 }
@@ -47,8 +46,8 @@ impl Tree<'_> {
         let outcomes = side_by_side(&self.txn, parts, |part| {
             let rows = Remembered::new(&self.txn);
             let (txn, touched, leftovers) = (Txn::new(&rows), Touched::default(), Some(Leftovers::default()));
-            let Tree { header, now, caller, recovering, gate, backdated, .. } = *self;
-            let mut tree = Tree { txn, header, now, touched, caller, recovering, leftovers, gate, backdated };
+            let Tree { header, now, caller, recovering, backdated, .. } = *self;
+            let mut tree = Tree { txn, header, now, touched, caller, recovering, leftovers, backdated };
             let result = job(&mut tree, part);
             (
                 result,

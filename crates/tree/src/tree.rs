@@ -3,7 +3,6 @@
 use hawser_model::{Genesis, Member, Moment, ObjectId, Origin, Place, Seen, SiteId, Tenure, Time};
 use hawser_rules::{Object, OldVersion};
 
-use crate::ahead::Gate;
 use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
 use crate::history::versions::Overlay;
 use crate::local::sketch::{Before, Slot};
@@ -28,7 +27,6 @@ pub struct Tree<'a> {
     pub(crate) recovering: Option<Moment>,
     /// Only a [part](crate::part) has these.
     pub(crate) leftovers: Option<Leftovers>,
-    pub(crate) gate: Gate,
     /// See [`Self::entry_date`].
     pub(crate) backdated: Option<Time>,
 }
@@ -57,7 +55,6 @@ impl<'a> Tree<'a> {
             totals,
             overlay,
             regime,
-            lead: Default::default(),
         };
         let mut tree = Self {
             txn: Txn::new(rows),
@@ -68,7 +65,6 @@ impl<'a> Tree<'a> {
             recovering: None,
             backdated: None,
             leftovers: None,
-            gate: Gate::IfItMust,
         };
         tree.txn.put(Table::Meta, GENESIS_KEY, genesis);
         tree.put_member(&genesis.primary);
@@ -103,7 +99,6 @@ impl<'a> Tree<'a> {
             recovering: None,
             backdated: None,
             leftovers: None,
-            gate: Gate::IfItMust,
         }
     }
 
@@ -130,7 +125,7 @@ impl<'a> Tree<'a> {
 
     /// Whether the log may have something to do at the end of the command, even if that has added nothing to it.
     pub fn has_loose_ends(&self) -> bool {
-        self.header.lead.has_layers() || !self.touched.forsaken.is_empty()
+        !self.touched.forsaken.is_empty()
     }
 
     /// Ends the command half-way. Its changes are no tree, and only some rows of them may be made.
@@ -176,16 +171,15 @@ impl<'a> Tree<'a> {
         self.exchange(id, &old, new);
     }
 
-    /// What becomes of a record when its object comes to be `logged`.
+    /// What becomes of a record when its object comes to be `object`.
     pub(crate) fn with_object(
-        &mut self,
+        &self,
         id: ObjectId,
         old: &Record,
-        logged: Option<Object>,
+        object: Option<Object>,
         tentative: bool,
     ) -> Record {
-        let (object, ahead) = self.fold_layers(id, (logged, tentative), old.ahead.as_deref());
-        let view = self.view().logged();
+        let view = self.view();
         let branches = object.as_ref().map_or(&[][..], |object| &object.branches);
         let shown = if branches.len() > 1 { old.faces(id) } else { Vec::new() };
         let mut landed = old.landed.clone();
@@ -194,9 +188,8 @@ impl<'a> Tree<'a> {
             let is_head = branches.iter().any(|branch| branch.head.id == landed.version);
             if is_head {
                 landed.superseded = None;
-            } else if landed.superseded.is_none() || old.ahead.is_some() || !self.has_kept_row(seen) {
-                let early = ahead.iter().flat_map(|it| &it.old).find(|it| it.version.id == seen.version);
-                landed.superseded = early.cloned().or_else(|| view.old_version(seen));
+            } else if landed.superseded.is_none() || !self.has_kept_row(seen) {
+                landed.superseded = view.old_version(seen);
             }
             is_head || landed.superseded.is_some()
         });
@@ -214,13 +207,8 @@ impl<'a> Tree<'a> {
             stray: old.stray.clone(),
             moved_from: old.moved_from.clone(),
             births: old.births.clone(),
-            went_on_as: old.went_on_as.clone(),
-            ahead,
             ..*old
         };
-        if old.ahead.is_some() {
-            record.drop_overtaken();
-        }
         record.occupied = record.is_removed_directory() && view.holds_anything(id);
         record.hold_back(shown);
         if record.sketch.is_some() && !view.must_keep_rank(id) {
@@ -248,6 +236,21 @@ impl<'a> Tree<'a> {
             record.landed_versions().find(|(old, _)| is_put_back(old)).map(|(_, ino)| ino)
         });
         self.land_as(seen, ino);
+    }
+
+    /// Once a state has been adopted, an older version may be the one to show. It needs no fetching if it has no bytes.
+    pub fn land_uncovered(&mut self, object: ObjectId) {
+        let (view, record) = (self.view(), self.view().record(object));
+        let is_incoming = record.living().any(|it| !record.head_is_here(it));
+        let Some(state) = record.object.as_ref().filter(|_| is_incoming) else { return };
+        let heads = record.living().map(|it| Seen { object, version: it.head.id });
+        let is_here =
+            |seen: &Seen| view.find(state, *seen).is_some_and(|it| it.version.body.bytes_apart().is_none());
+        for seen in Vec::from_iter(heads.chain(view.superseded(object)).filter(is_here)) {
+            if !self.view().has_landed(seen) {
+                self.land(seen);
+            }
+        }
     }
 
     pub(crate) fn land_as(&mut self, seen: Seen, ino: Option<Ino>) -> Option<OldVersion> {

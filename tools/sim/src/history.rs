@@ -78,11 +78,6 @@ pub enum Step {
     /// Two sites talk, trade all bytes that they can, and part.
     Meet(SiteIndex, SiteIndex),
 
-    /// The first site previews to the second its change that is so many from the latest, with the bytes or without.
-    Preview(SiteIndex, SiteIndex, usize, bool),
-    /// A site stops waiting for the entries of what it has seen early and worked on.
-    GiveUp(SiteIndex),
-
     /// The first site fetches from the second those of its wants that the mask has bits for.
     Fetch(SiteIndex, SiteIndex, u8),
     /// A site lands what it has fetched, however long ago that was.
@@ -206,8 +201,8 @@ impl Step {
         use Step::*;
         match *self {
             Connect(a, b) | Cut(a, b) | Mute(a, b) | Deliver(a, b, _) | Repeat(a, b) => vec![a, b],
-            Talk(a, b) | Meet(a, b) | Fetch(a, b, _) | Preview(a, b, ..) => vec![a, b],
-            GiveUp(site) | Revoke(site) | Rekey(site) => vec![site],
+            Talk(a, b) | Meet(a, b) | Fetch(a, b, _) => vec![a, b],
+            Revoke(site) | Rekey(site) => vec![site],
             Do(site, ..) | Wait(site, _) | Seal(site) | Reingest(site, _) | NodeDies(site, _) => vec![site],
             Lock(site, _) | Unlock(site) | Stall(site, _) | Resume(site) | Expel(site) => vec![site],
             Tidy(site, _) | Land(site) | Reclaim(site) | DiskFull(site) | NewLeader(site) | Restart(site) => {

@@ -25,7 +25,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 pub use check::{Checked, Promise, Violation};
 use generate::Generator;
 pub use generate::{
-    APPEND_SEEDS, FEEDER_SEEDS, GROUP_SEEDS, HUB_SEEDS, LATER_SEEDS, PREVIEW_SEEDS, REVISION_SEEDS,
+    APPEND_SEEDS, FEEDER_SEEDS, GROUP_SEEDS, HUB_SEEDS, LATER_SEEDS, REVISION_SEEDS, SMALL_FLEET_SEEDS,
     THEFT_SEEDS,
 };
 use history::History;

@@ -32,7 +32,6 @@ impl Log<'_> {
             && totals.unstored_files + totals.owed_files == 0
             && totals.frozen == 0
             && !self.view.has_drafts()
-            && !self.view.lead().has_layers()
             && !self.is_adopting();
         is_settled.then_some(totals.digest)
     }

@@ -112,17 +112,11 @@ pub(super) struct Notice {
     /// What it held when the line was drawn.
     behind_line: Vector,
     pub known: Horizon,
-    is_given: bool,
 }
 
 impl Notice {
     pub fn handle_link_up(&mut self, log: &Log, marks: &Marks) {
         self.at_link_up = Some((log.held(), marks.horizon(tips(log))));
-    }
-
-    /// Whether the peer has pulled, and so has been told what is a backlog.
-    pub fn is_given(&self) -> bool {
-        self.is_given
     }
 
     /// What to tell a peer that `has` those entries, before it is sent any more. `own` is this site's horizon.
@@ -132,7 +126,6 @@ impl Notice {
             news.merge(&line);
         }
         self.known.merge(&news);
-        self.is_given = true;
         (news.origins() > 0).then_some(news)
     }
 

@@ -14,7 +14,6 @@ mod audit;
 mod bond;
 mod feed;
 mod feeder;
-mod herald;
 mod horizon;
 mod impasse;
 mod lacking;
@@ -32,7 +31,6 @@ use hawser_model::{Csn, SiteId, Tenure};
 use hawser_tree::Regime;
 
 pub(crate) use feed::next_commits;
-pub use herald::{Audience, Herald};
 pub use horizon::Horizon;
 pub use impasse::Impasse;
 pub use lacking::Lacking;

@@ -3,10 +3,10 @@
 //! A row for each entry and each commit would be most of what catching up writes and reads. A segment
 //! is stored under its last position, so the first row at or after a position is the one that has it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use hawser_model::{Csn, Entry, EntryId, Lamport, Origin};
+use hawser_model::{Csn, Entry, EntryId, Origin};
 use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row, load};
 use serde::{Deserialize, Serialize};
 
@@ -88,39 +88,6 @@ impl Entries {
         let segments = rows.map(|(_, value)| decode_row::<Self>(Table::Log, &value));
         let recent = segments.skip_while(move |segment| segment.arrived < Some(seconds));
         recent.flat_map(|segment| segment.encoded).map(|encoded| decode_row(Table::Log, &encoded))
-    }
-
-    /// Those of an origin's entries up to `last` that have the `wanted` timestamps, in order. It bisects, and reads no segment twice.
-    pub fn at(rows: &dyn Rows, last: EntryId, wanted: &BTreeSet<Lamport>) -> Vec<Entry> {
-        let (prefix, wanted) = (Key::new().origin(last.origin), Vec::from_iter(wanted.iter().copied()));
-        let entry = |encoded: &Bytes| decode_row::<Entry>(Table::Log, encoded);
-        let (mut due, mut found) = (vec![(1..last.seq + 1, &wanted[..])], Vec::new());
-        while let Some((seqs, wanted)) = due.pop() {
-            if seqs.is_empty() || wanted.is_empty() {
-                continue;
-            }
-            let middle = seqs.start.midpoint(seqs.end);
-            let from = Self::key(EntryId { seq: middle, ..last });
-            let Some((key, value)) = rows.scan(Table::Log, prefix.as_ref(), from.as_ref()).next() else {
-                continue;
-            };
-            let (Self { encoded, .. }, end) =
-                (decode_row(Table::Log, &value), Key::split_number(Key::split_origin(&key).1).0 + 1);
-            let Some((oldest, newest)) = encoded.first().map(entry).zip(encoded.last().map(entry)) else {
-                continue;
-            };
-            let (earlier, rest) = wanted.split_at(wanted.partition_point(|at| *at < oldest.lamport));
-            let (within, later) = rest.split_at(rest.partition_point(|at| *at <= newest.lamport));
-            let places =
-                within.iter().filter_map(|at| encoded.binary_search_by_key(at, |it| entry(it).lamport).ok());
-            found.extend(places.map(|place| entry(&encoded[place])));
-            // If the segment begins after the middle, all before it has been dropped.
-            let start = end - encoded.len() as u64;
-            due.extend((start <= middle).then_some((seqs.start..start, earlier)));
-            due.push((end..seqs.end, later));
-        }
-        found.sort_by_key(|entry| entry.lamport);
-        found
     }
 
     /// Deletes the segments that end among `count` entries from `first` on.

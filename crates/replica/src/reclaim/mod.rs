@@ -157,20 +157,8 @@ impl Log<'_> {
         segments.into_iter().flatten().map_while(move |(before, segment)| {
             let commits = (before.0 + 1..).map(Csn).zip(segment.entries());
             let commits: Vec<_> = commits.filter(|(csn, _)| *csn > from && Some(*csn) <= horizon).collect();
-            (!commits.is_empty() && !self.lie_under_layers(&commits)).then_some(commits)
+            (!commits.is_empty()).then_some(commits)
         })
-    }
-
-    /// Whether one of `commits` has superseded or deleted a version of a file that is shown ahead of the log. A layer may fork from that.
-    fn lie_under_layers(&self, commits: &[(Csn, EntryId)]) -> bool {
-        self.view.lead().has_layers() && {
-            let mut reader = Reader::up_to(commits.iter().map(|(_, id)| *id));
-            let mut ops = commits.iter().flat_map(|(_, id)| reader.read(self.rows, *id).entry().ops);
-            ops.any(|op| {
-                matches!(op.action, Action::Write { .. } | Action::Delete { .. } | Action::Absorb)
-                    && self.view.is_ahead(op.seen.object)
-            })
-        }
     }
 
     /// The segments that may go, each with its last CSN.
@@ -186,7 +174,7 @@ impl Log<'_> {
         let is_outlived = move |op: &&Op| match &op.action {
             Action::Write { .. } => true,
             // It may have been kept or brought back, and then deleted by a later entry.
-            Action::Delete { from } => self.view.logged().object(op.seen.object).is_some_and(|object| {
+            Action::Delete { from } => self.view.object(op.seen.object).is_some_and(|object| {
                 let is_by_entry = |removal: hawser_tree::Dismissal| removal.lamport == entry.lamport;
                 let mut deleted = object.branches.iter().filter(|it| it.removal().is_some_and(is_by_entry));
                 !object.is_directory()
@@ -195,7 +183,7 @@ impl Log<'_> {
                             && branch.arrival.csn <= Some(csn)
                     })
             }),
-            Action::Absorb => self.view.logged().object(op.seen.object).is_some_and(|object| {
+            Action::Absorb => self.view.object(op.seen.object).is_some_and(|object| {
                 object.branches.iter().any(|it| it.head.id == op.seen.version && it.removal().is_some())
             }),
             _ => false,
@@ -207,14 +195,12 @@ impl Log<'_> {
             if let Action::Delete { .. } | Action::Absorb = op.action {
                 outlived.extend(self.leftovers(op.seen));
                 // What was kept to stand in for another branch's version has been deleted with this one.
-                let logged = self.view.logged();
-                let kept = logged.superseded(op.seen.object).take_while(|_| !missing.is_empty());
-                outlived.extend(kept.filter(|old| logged.is_made_from(op.seen.version, *old)));
+                let kept = self.view.superseded(op.seen.object).take_while(|_| !missing.is_empty());
+                outlived.extend(kept.filter(|old| self.view.is_made_from(op.seen.version, *old)));
             } else if missing.iter().any(|missing| self.view.is_made_from(*missing, op.seen)) {
                 continue;
             } else if was_missing {
-                let logged = self.view.logged();
-                let older = logged.superseded(op.seen.object);
+                let older = self.view.superseded(op.seen.object);
                 outlived.extend(older.filter(|old| {
                     self.view.is_made_from(op.seen.version, *old)
                         && !missing.iter().any(|other| self.view.is_made_from(*other, *old))
@@ -228,9 +214,9 @@ impl Log<'_> {
     /// The old versions on a deleted branch, which must not outlast it. There are none unless some primary
     /// adopted a state, and so never read the entries that superseded them.
     fn leftovers(&self, head: Seen) -> Vec<Seen> {
-        let Some(object) = self.view.logged().object(head.object) else { return Vec::new() };
-        let branch = |seen: Seen| self.view.logged().find(&object, seen).map(|found| found.branch);
-        self.view.logged().superseded(head.object).filter(|old| branch(*old) == branch(head)).collect()
+        let Some(object) = self.view.object(head.object) else { return Vec::new() };
+        let branch = |seen: Seen| self.view.find(&object, seen).map(|found| found.branch);
+        self.view.superseded(head.object).filter(|old| branch(*old) == branch(head)).collect()
     }
 }
 

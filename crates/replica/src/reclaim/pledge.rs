@@ -3,8 +3,7 @@
 //! A site is done with some commits once it shows nothing that they outdate. Until then a call may name such
 //! a version, since its successor's bytes are late or a draft is in the way. A busy site is never without
 //! incoming files, so it notes a commit, and waits only for those that it finds from then on, a slice at a time.
-//! Likewise it then waits only for the drafts that it has by that time, and until it has no step:
-//! an acknowledgement follows all that the site has done, and no site would take a folder that came after a later id was forgotten.
+//! Likewise it then waits only for the drafts that it has by that time.
 //!
 //! It does not wait for a file that a program keeps open or locked, which may be for months. That file stays
 //! as it is shown, and if it is saved after its version has been forgotten, the save is kept as a copy.
@@ -69,7 +68,7 @@ impl Log<'_> {
         let is_in_the_way = |draft: &DraftInfo| {
             draft.masking && (draft.is_in_doubt || draft.started_ms.is_some_and(|ms| ms <= landed_ms))
         };
-        let is_logged = self.view.lead().steps == 0 && !self.view.drafts().iter().any(is_in_the_way);
+        let is_logged = !self.view.drafts().iter().any(is_in_the_way);
         (is_logged || pledge.landed_ms.is_none()).then_some(Pledge {
             awaited: Vec::new(),
             landed_ms: Some(landed_ms),

@@ -181,7 +181,7 @@ impl Work {
             std::iter::once(self.shown.as_ref()?).chain(self.base.iter().flat_map(|base| &base.object));
         let mut heads = states.flat_map(|object| &object.branches).map(|branch| &branch.head);
         let head = heads.find(|head| head.id == seen.version).map(describe);
-        head.or_else(|| Some(describe(&tree.view().logged().old_version(seen)?.version)))
+        head.or_else(|| Some(describe(&tree.view().old_version(seen)?.version)))
     }
 }
 

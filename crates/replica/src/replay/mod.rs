@@ -212,9 +212,8 @@ impl Replay {
     ) -> Result<Step, Inapplicable> {
         let mut state = self.state(op.seen.object, layer).take();
         let forked = state.as_ref().filter(|object| object.branches.len() > 1);
-        let branch = forked
-            .and_then(|object| tree.view().logged().find(object, op.seen))
-            .map_or(0, |found| found.branch);
+        let branch =
+            forked.and_then(|object| tree.view().find(object, op.seen)).map_or(0, |found| found.branch);
         let is_repeat = layer == Layer::Shown && context.arrival.csn.is_some();
         let former = Former::of(tree, state.as_ref().filter(|_| !is_repeat), op);
         let mut around = Around { tree, replay: self, layer, is_repeat, walked: Vec::new() };
@@ -248,7 +247,7 @@ impl Replay {
 
 /// The state of an object after the committed entries alone.
 pub(crate) fn committed_state(view: &View, rows: &dyn Rows, id: ObjectId) -> Option<Object> {
-    Base::load(rows, id).map_or_else(|| view.logged().object(id), |base| base.object)
+    Base::load(rows, id).map_or_else(|| view.object(id), |base| base.object)
 }
 
 impl Work {
@@ -295,7 +294,7 @@ struct Around<'t, 'a> {
 
 impl Surroundings for Around<'_, '_> {
     fn old_version(&self, seen: Seen) -> Option<OldVersion> {
-        self.tree.view().logged().old_version(seen)
+        self.tree.view().old_version(seen)
     }
 
     fn keep_old_version(&mut self, object: ObjectId, old: OldVersion) {

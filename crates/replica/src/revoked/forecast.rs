@@ -54,7 +54,7 @@ impl<'t, 'a> Forecast<'t, 'a> {
 
 impl Surroundings for Forecast<'_, '_> {
     fn old_version(&self, seen: Seen) -> Option<OldVersion> {
-        self.old.get(&seen).cloned().or_else(|| self.tree.view().logged().old_version(seen))
+        self.old.get(&seen).cloned().or_else(|| self.tree.view().old_version(seen))
     }
 
     fn keep_old_version(&mut self, object: ObjectId, old: OldVersion) {

@@ -202,7 +202,7 @@ fn adopt_some(
     for id in adopted {
         tree.prune_unread(id);
         tree.land_uncovered(id);
-        let branches = tree.view().logged().object(id).into_iter().flat_map(|object| object.branches);
+        let branches = tree.view().object(id).into_iter().flat_map(|object| object.branches);
         let heads: Vec<_> = branches.map(|branch| branch.head).collect();
         writer.perhaps_lost.extend(heads.iter().any(|head| head.dropped).then_some(id));
         let bytesless = heads.iter().filter(|head| head.body.bytes_apart().is_none());

@@ -38,7 +38,6 @@ impl Work {
 /// Notes what is shown and is no part of `summit`, and drops all entries that are not.
 pub(super) fn set_aside(tree: &mut Tree, writer: &mut Writer, summit: &Summit, nonce: u32) -> Work {
     tree.seal_open_files(writer);
-    tree.flush_steps(true, writer);
     writer.tail.flush(tree.txn());
     let keys = |tree: &Tree, table| Vec::from_iter(tree.rows().scan(table, &[], &[]).map(|(key, _)| key));
     let changed = [Table::Staged, Table::Bases].into_iter().flat_map(|table| keys(tree, table));

@@ -12,14 +12,11 @@ use crate::{Object, Tree};
 impl Tree<'_> {
     /// Forgets that the deleted versions of an object are here, so that their bytes may be dropped.
     /// Returns the operations that tell other sites, if they rely on this one for those bytes.
-    /// A delete that is [ahead of the log](crate::ahead) may yet come to nothing.
     pub fn discard(&mut self, id: ObjectId) -> Vec<Op> {
         let view = self.view();
         let mut record = view.record(id);
-        let Some(object) = record
-            .object
-            .as_ref()
-            .filter(|_| record.sketch.is_none() && record.frozen.is_none() && record.ahead.is_none())
+        let Some(object) =
+            record.object.as_ref().filter(|_| record.sketch.is_none() && record.frozen.is_none())
         else {
             return Vec::new();
         };

@@ -34,8 +34,7 @@ impl View<'_> {
     /// See [`hawser_rules::Surroundings::old_version`].
     pub fn old_version(&self, seen: Seen) -> Option<OldVersion> {
         let key = key(seen);
-        let early = self.superseded_early(seen.object).into_iter().find(|old| old.version.id == seen.version);
-        early.or_else(|| self.version_tables().iter().find_map(|table| load(self.rows, *table, &key)))
+        self.version_tables().iter().find_map(|table| load(self.rows, *table, &key))
     }
 
     /// The versions of an object that have a successor. Some may come twice.
@@ -43,8 +42,8 @@ impl View<'_> {
         let (object, prefix) = (self.object(id), Key::of(id));
         let tables = self.version_tables().iter();
         let rows = tables.flat_map(move |table| self.rows.scan(*table, prefix.as_ref(), prefix.as_ref()));
-        let logged = rows.map(|(_, value)| decode_row(Table::Versions, &value));
-        logged.chain(self.superseded_early(id)).filter_map(move |old: OldVersion| {
+        rows.filter_map(move |(_, value)| {
+            let old: OldVersion = decode_row(Table::Versions, &value);
             let found = object.as_ref()?.find(old.version.id, || Some(old))?;
             Some(Seen { object: id, version: found.version.id })
         })

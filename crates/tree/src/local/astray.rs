@@ -54,11 +54,6 @@ impl View<'_> {
         self.records_with_strays().into_iter().filter(is_due).filter(is_settled).collect()
     }
 
-    /// The records that may yet put a copy in some directory.
-    pub(crate) fn records_of_the_unseen(&self) -> Vec<ObjectId> {
-        self.removals().into_iter().map(|removal| removal.record).chain(self.records_with_strays()).collect()
-    }
-
     fn records_with_strays(&self) -> Vec<ObjectId> {
         let rows = self.rows.scan(Table::Meta, ROW, ROW);
         rows.map(|(key, _)| Key::split_object(&key[ROW.len()..]).0).collect()

@@ -21,31 +21,13 @@ impl View<'_> {
             record.faces(seen.object).iter().any(|face| face.seen == seen)
                 || record.object.is_some_and(|object| self.find(&object, seen).is_some())
         };
-        let mut passed = Vec::new();
         while let Some(new) = load::<Seen>(self.rows, Table::Reissued, key_of(basis))
             && !is_known(basis)
-            && new.version.serial >= basis.version.serial
-            && !passed.contains(&new)
+            && new.version.serial > basis.version.serial
         {
-            passed.push(basis);
             basis = new;
         }
         basis
-    }
-
-    /// The ids that a version has had at this site, from `seen` on.
-    pub(crate) fn ids_of(&self, mut seen: Seen) -> Vec<Seen> {
-        let mut ids = Vec::new();
-        while !ids.contains(&seen) {
-            ids.push(seen);
-            seen = load(self.rows, Table::Reissued, key_of(seen)).unwrap_or(seen);
-        }
-        ids
-    }
-
-    /// Whether these rows have been through a life of this site.
-    pub(crate) fn remembers_life(&self, origin: Origin) -> bool {
-        origin == self.origin() || self.rows.get(Table::Meta, &life_key(origin)).is_some()
     }
 
     /// Whether this site had forgotten a version of its own. It then came like another site's, unannounced.
@@ -104,32 +86,12 @@ impl Tree<'_> {
         }
     }
 
-    /// Has callers that name the version `old` mean `new`.
-    pub(crate) fn note_reissue(&mut self, old: Seen, new: Seen) {
-        self.txn.put(Table::Reissued, key_of(old), &new);
-        self.reissue_unread(old, new);
-    }
-
-    /// Has drafts know objects by `new` ids. Returns their objects, by the old ones.
-    pub(crate) fn rename_in_drafts(&mut self, new: impl Fn(ObjectId) -> ObjectId) -> Vec<ObjectId> {
-        let mut objects = Vec::new();
-        for (id, _) in self.view().all_drafts() {
-            let mut draft = self.take_draft(id);
-            objects.extend(&draft.objects);
-            draft.objects.iter_mut().for_each(|object| *object = new(*object));
-            draft.behind = draft.behind.into_iter().map(|(dir, barriers)| (new(dir), barriers)).collect();
-            self.put_draft(id, &draft);
-        }
-        objects
-    }
-
     /// Makes backups of the files that were renamed to a backup's name just before the site stopped. Sealed as
     /// a move, that first step of a save would take the save itself along, if it comes back from another site.
     ///
     /// The drafts keep their time: a program on a node that outlived the others may yet finish its save.
-    /// The life before was `ended`, and the greatest timestamp in the log is `latest`.
-    pub fn start_cold(&mut self, ended: Origin, latest: Lamport) {
-        self.suspect_grafts(ended, latest);
+    /// The greatest timestamp in the log is `latest`.
+    pub fn start_cold(&mut self, latest: Lamport) {
         self.doubt_overtaken();
         self.doubt_drafts(latest);
         for id in self.view().sealable_drafts() {

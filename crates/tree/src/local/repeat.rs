@@ -81,7 +81,6 @@ impl View<'_> {
             // What comes of two changes to one file depends on their order.
             record.tentative && !repeat.is_new_file()
                 || record.draft().is_some()
-                || record.ahead.is_some()
                 || record.incoming().next().is_some()
                 || self.is_under_lock(id)
         };
@@ -257,7 +256,7 @@ impl Tree<'_> {
     }
 
     /// Deletes a file that is shown in this version, unless somebody has kept it in a conflict.
-    pub(crate) fn take_back(&mut self, seen: Seen, journal: &mut dyn Journal) {
+    fn take_back(&mut self, seen: Seen, journal: &mut dyn Journal) {
         let mut faces = self.view().record(seen.object).sealed_faces(seen.object).into_iter();
         if let Some(face) = faces.find(|it| it.seen == seen && it.keepers.is_empty() && !it.is_directory()) {
             let ops = self.view().concealment(&face).into_iter().chain(Op::delete(seen, &face.place, &[]));
@@ -272,7 +271,6 @@ impl Tree<'_> {
         if repeats.extract_if(.., |it| is_acknowledged(life(it))).count() > 0 {
             self.put_repeats(&repeats);
         }
-        self.forget_suspects(is_acknowledged);
     }
 
     fn put_repeats(&mut self, repeats: &Vec<Repeat>) {

@@ -14,13 +14,10 @@ use crate::local::sketch::{Before, Sketch, Slot};
 use crate::shown::face::{DRAFT, Face};
 use crate::tree::refresh_arrivals;
 use crate::view::Thing;
-use crate::{Branch, DraftId, Ino, Note, Tree};
+use crate::{Branch, DraftId, Note, Tree};
 
 /// An entry's date is at most this many seconds before it was logged.
 pub const MAX_BACKDATING_S: i64 = 60;
-
-/// How many of the files that an object's bytes have gone on as are remembered, for its previews.
-const MAX_GONE_ON: usize = 16;
 
 impl Tree<'_> {
     /// The date of an entry that is logged now, in seconds since 1970. A delete waits in case it is half of a save, and
@@ -126,15 +123,12 @@ impl Tree<'_> {
             |slot: &Slot| Some((slot.shown_before()?.seen, slot.remover.filter(|remover| *remover != uid)?));
         let others = Vec::from_iter(deleted.filter_map(by_another));
         let user_of = |op: &Op| others.iter().find(|(seen, _)| *seen == op.seen).map_or(uid, |(_, by)| *by);
-        let gate = self.gate;
-        self.gate = self.gate_for(&ops);
         while let Some(user) = ops.first().map(user_of) {
             match ops.iter().position(|op| user_of(op) != user) {
                 Some(end) => journal.append_part(self, user, ops.drain(..end).collect()),
                 None => journal.append(self, user, std::mem::take(&mut ops)),
             }
         }
-        self.gate = gate;
     }
 
     /// Adds the operations for one slot, and returns it with the face that they give it.
@@ -204,12 +198,6 @@ impl Tree<'_> {
                 if let Some(aside) = backups.iter().find(|it| !is_backup_of(&place.name, &it.name)) {
                     let (from, to) = (before.place.clone(), aside.leader().place.clone());
                     emit(before.seen, Action::SetAside { from, attrs: before.attrs.clone(), to });
-                }
-                // The backup of a slow save is in the log already. This changes nothing, and tells previews where the old bytes are.
-                for backup in
-                    backups.iter().map(|it| it.leader().seen).filter(|it| view.branch_of(*it).is_some())
-                {
-                    emit(backup, Action::Conceal(Default::default()));
                 }
                 // A pinned copy that has been moved away and back is no copy any more, and only a move says so.
                 let is_back = before.place == place && face.pinned_from.is_none();
@@ -310,16 +298,6 @@ impl Tree<'_> {
             let found = sealed.as_ref().and_then(|face| self.view().find(record.object.as_ref()?, face.seen));
             if let (Some(found), Some(face)) = (found, &sealed) {
                 record.land(found, face.ino);
-            }
-            let left = slot
-                .shown_before()
-                .map(|it| it.ino)
-                .filter(|ino| sealed.as_ref().is_none_or(|it| it.ino != *ino));
-            let is_elsewhere = |ino: &Ino| self.view().owner_of(*ino).is_some_and(|owner| owner != id);
-            record.went_on_as.retain(|earlier| Some(*earlier) != left && is_elsewhere(earlier));
-            if let Some(ino) = left.filter(is_elsewhere) {
-                record.went_on_as.insert(0, ino);
-                record.went_on_as.truncate(MAX_GONE_ON);
             }
             // A removed file's number may have gone to another, so it would be revived with a new one.
             let numbered = sealed.as_ref().map(|face| (face.seen.version, face.ino));

@@ -86,14 +86,6 @@ impl Tree<'_> {
         }
     }
 
-    /// Has a record follow its version to a new id.
-    pub(super) fn reissue_unread(&mut self, old: Seen, version: Seen) {
-        if let Some(record) = crate::storage::load(self.rows(), Table::Meta, key_of(old)) {
-            self.txn.delete(Table::Meta, key_of(old));
-            self.txn.put(Table::Meta, key_of(version), &Unread { version, ..record });
-        }
-    }
-
     /// Ends the records of the versions that an object's history no longer has, after that was replaced as a whole.
     pub fn prune_unread(&mut self, object: ObjectId) {
         let prefix = Key::new().bytes(ROW).version(object.0);

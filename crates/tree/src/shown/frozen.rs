@@ -315,19 +315,6 @@ impl Tree<'_> {
         true
     }
 
-    /// Has objects that are frozen, or awaited, be so under `new` ids.
-    pub(crate) fn rename_frozen(&mut self, new: impl Fn(ObjectId) -> ObjectId) {
-        for (cause, objects) in self.view().frozen_by_cause() {
-            self.txn.delete(Table::Locked, cause.key());
-            let cause = if let Cause::Incoming(id) = cause { Cause::Incoming(new(id)) } else { cause };
-            self.txn.put(
-                Table::Locked,
-                cause.key(),
-                &(cause, BTreeSet::from_iter(objects.into_iter().map(&new))),
-            );
-        }
-    }
-
     /// Shows `faces` until the locks on a file have ended.
     pub(crate) fn freeze_for_lock(&mut self, id: ObjectId, faces: Vec<Face>, lock: Ino) {
         self.freeze_as(id, faces, Cause::Lock(lock));

@@ -66,7 +66,7 @@ impl View<'_> {
         let mut ascent = Ascent::default();
         while directory != ObjectId::ROOT {
             let record = self.decoded(directory);
-            match record.object.as_ref().filter(|_| record.ahead.is_none()).map(Object::trunk) {
+            match record.object.as_ref().map(Object::trunk) {
                 Some(branch) if branch.attrs.barrier().is_none() => {
                     directory = ascent.pass(branch.place.parent)
                 }
@@ -179,9 +179,7 @@ impl View<'_> {
 
     /// The barriers behind which a version was deleted, saved over or confined, and which do not protect a file with `attrs` in `directory`.
     fn fallen_barriers(&self, version: &Version, attrs: &Attrs, directory: ObjectId) -> Barriers {
-        // What is shown early is confined to the root too.
-        let confined_to = version.confined_to.iter().filter(|it| Some(**it) != self.root_barrier());
-        let barriers = Barriers::from_iter(version.concealed_by.iter().chain(confined_to).copied());
+        let barriers = &version.concealed_by | &version.confined_to;
         if barriers.is_empty() { barriers } else { &barriers - &self.barriers_of_file(attrs, directory) }
     }
 

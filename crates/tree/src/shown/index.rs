@@ -138,7 +138,6 @@ impl Tree<'_> {
             || new.sketch.is_some()
             || new.frozen.is_some()
             || new.unseen.is_some()
-            || new.ahead.is_some()
             || new.tentative;
         for branch in old.object.iter().filter(|_| !is_needed).flat_map(|object| &object.branches) {
             self.forget_unread(hawser_model::Seen { object: id, version: branch.head.id });

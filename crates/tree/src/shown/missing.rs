@@ -25,8 +25,7 @@ impl View<'_> {
     pub fn doubted(&self) -> impl Iterator<Item = (Seen, Content)> {
         self.scan_after(Table::Doubted, None).flat_map(|(object, _)| {
             let record = self.record(object);
-            let is_early = |branch: &Branch| self.is_early(Seen { object, version: branch.head.id });
-            let due = record.incoming().filter(|branch| self.word_on(branch).is_some() && !is_early(branch));
+            let due = record.incoming().filter(|branch| self.word_on(branch).is_some());
             let head = |branch: &Branch| {
                 Some((Seen { object, version: branch.head.id }, branch.head.body.bytes_apart()?))
             };
@@ -203,11 +202,7 @@ impl Record {
     /// The version of a branch that is here, if the primary has neither that nor a later one, and is asking for it.
     pub(crate) fn to_offer(&self, branch: &Branch) -> Option<(VersionId, Content)> {
         let is_sound = |version| self.landed.iter().all(|it| it.version != version || !it.is_disowned);
-        let is_logged = |version| {
-            let has = |it: &hawser_rules::Object| it.branches.iter().any(|it| it.head.id == version);
-            self.ahead.as_ref().is_none_or(|ahead| ahead.logged.as_ref().is_some_and(has))
-        };
-        self.newer_than_stored(branch).filter(|(version, _)| is_sound(*version) && is_logged(*version))
+        self.newer_than_stored(branch).filter(|(version, _)| is_sound(*version))
     }
 
     fn newer_than_stored(&self, branch: &Branch) -> Option<(VersionId, Content)> {

@@ -48,12 +48,6 @@ pub(crate) struct Record {
     /// Of those versions that [may be backups](crate::shown::backups), until it is shown.
     #[serde(with = "Added::<2917>")]
     pub births: Vec<Birth>,
-    /// If `object` has more than the log does: see [`crate::ahead`].
-    #[serde(with = "Added::<5283>")]
-    pub ahead: Option<Box<crate::ahead::Ahead>>,
-    /// The last few inodes that renames at this site have taken from it to other objects, with its bytes.
-    #[serde(with = "Added::<5291>")]
-    pub went_on_as: Vec<Ino>,
 }
 
 /// What tells the temporary file of a save from a document.
@@ -149,15 +143,6 @@ impl Record {
         let version = found.version.id;
         let superseded = (object.branches[found.branch].head.id != version).then_some(found);
         self.landed.push(Landed { version, ino, superseded, is_disowned: false });
-    }
-
-    /// Forgets those of the landed versions from which another has turned out to be made.
-    pub fn drop_overtaken(&mut self) {
-        if self.landed.len() > 1 {
-            let versions = Vec::from_iter(self.landed_versions());
-            self.landed.clear();
-            versions.into_iter().for_each(|(found, ino)| self.land(found, ino));
-        }
     }
 
     /// Branches that have not been deleted.
@@ -291,9 +276,7 @@ impl Record {
             || bases.any(|base| self.living().all(|branch| branch.head.id != base))
             || frozen.len() != sealed.len()
             || !sealed.iter().all(|face| {
-                // A previewed version, and so its copy, goes by the site that handed it over until its entry comes.
-                let is_it = |old: &Face| (old.seen, old.author.site) == (face.seen, face.author.site);
-                frozen.iter().any(|old| is_it(old) && old.looks_like(face) && old.ranks_like(face))
+                frozen.iter().any(|old| old.seen == face.seen && old.looks_like(face) && old.ranks_like(face))
             })
     }
 }

@@ -220,15 +220,15 @@ impl<'a> View<'a> {
             .collect()
     }
 
-    /// The replicated state of an object, after all entries held and whatever is [shown early](Self::logged).
+    /// The replicated state of an object, after all entries held.
     pub fn object(&self, id: ObjectId) -> Option<Object> {
-        if self.header.lead.has_layers() { self.record(id).object } else { self.record(id).into_logged() }
+        self.record(id).object
     }
 
-    /// Like [`Self::object`] by the log alone, and whether any of the entries that name it is tentative.
+    /// Like [`Self::object`], and whether any of those entries that name it is tentative.
     pub fn object_and_status(&self, id: ObjectId) -> (Option<Object>, bool) {
-        let record @ Record { tentative, .. } = self.record(id);
-        (record.into_logged(), tentative)
+        let Record { object, tentative, .. } = self.record(id);
+        (object, tentative)
     }
 
     /// [`Self::object_and_status`] of every object from `first` on, in order.
@@ -238,8 +238,8 @@ impl<'a> View<'a> {
     ) -> impl Iterator<Item = (ObjectId, Option<Object>, bool)> {
         rows.scan(Table::Objects, &[], Key::of(first).as_ref()).map(|(key, value)| {
             let id = Key::split_object(&key).0;
-            let record @ Record { tentative, .. } = decode_object_row(rows, Table::Objects, id, &value);
-            (id, record.into_logged(), tentative)
+            let Record { object, tentative, .. } = decode_object_row(rows, Table::Objects, id, &value);
+            (id, object, tentative)
         })
     }
 

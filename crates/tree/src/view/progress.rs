@@ -246,7 +246,6 @@ impl View<'_> {
         );
         let fallbacks = record.living().filter(|it| !it.head.stored).filter_map(|branch| branch.fallback);
         let fallbacks = fallbacks.filter_map(|(_, version)| self.old_version(Seen { object: id, version }));
-        let fallbacks = fallbacks.chain(record.ahead.iter().flat_map(|ahead| ahead.old.clone()));
         needs.extend(fallbacks.map(|old| (old.version.body, Need::Fallback)));
         needs.into_iter().filter_map(|(body, need)| Some((body.bytes_apart()?, need))).collect()
     }

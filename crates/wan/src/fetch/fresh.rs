@@ -68,7 +68,7 @@ struct Person {
 
 impl Person {
     fn of(wanted: &Wanted) -> Option<Self> {
-        // A preview's author changes when its entry comes, perhaps while it waits in a line.
+        // By its id, which cannot change while it waits in a line.
         Some(Self { tier: Tier::of(wanted)?, site: wanted.seen.version.origin.site, user: wanted.user })
     }
 }

@@ -93,7 +93,6 @@ impl Wan {
         _ = tokio::time::timeout(CLOSING_LIMIT, mark::take(site)).await;
         let left = &before & &unlogged(site.fresh().await);
         self.await_logged(|_| true).await;
-        mark::flush_steps(site).await;
         // Sealing may have met a bug only now.
         let stuck = block_in_place(|| site.view().tree().stuck_files());
         Vec::from_iter(&left | &stuck)

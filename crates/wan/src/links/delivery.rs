@@ -97,7 +97,6 @@ impl Wan {
         let (site, mut pause, mut patience) = (&self.0.site, FIRST_RETRY, FIRST_PATIENCE);
         mark::await_sealed(site, |draft| draft.timed).await;
         loop {
-            mark::flush_steps(site).await;
             let attempt = self.deliver_to_any(&mut patience).await;
             match &attempt {
                 Ok((site, _)) => tracing::info!(site, "delivered what these superseded nodes had saved"),

@@ -15,7 +15,7 @@ use crate::fetch::Fetcher;
 use crate::hubs::steward::Steward;
 use crate::links::releases::OtherReleases;
 use crate::links::twins::Twins;
-use crate::log::{Trader, previews::Previewer};
+use crate::log::Trader;
 use crate::metered::Meter;
 use crate::notices::Crier;
 use crate::wait::mark::Marks;
@@ -33,7 +33,6 @@ pub(crate) struct Gateway {
     pub(crate) marks: Arc<Marks>,
     steward: Arc<Steward>,
     pub(crate) crier: Arc<Crier>,
-    previewer: Arc<Previewer>,
     twins: Arc<Twins>,
     meter: Arc<Meter>,
     max_rate: Option<std::num::NonZeroU64>,
@@ -68,7 +67,6 @@ impl Gateway {
         Self {
             net: net.clone(),
             links: net.open_links(meter.cap(config.max_rate)),
-            previewer: Previewer::new(trader.clone(), marks.clone()).into(),
             trader,
             fetcher: Fetcher::new(site.clone(), meter.clone()),
             marks,
@@ -122,7 +120,6 @@ impl Gateway {
                 self.steward.run(&self.site, &self.links, &self.marks, &self.fetcher),
                 self.watch_fleet(),
                 self.crier.run(&self.marks),
-                self.previewer.run(|| !self.links.connected().is_empty()),
                 self.watch_primary(),
                 self.meter.run(&self.links, self.max_rate),
                 self.watch_for_retirement(),
@@ -159,8 +156,6 @@ impl Gateway {
             let (site, (accepted, said)) = (self.site.clone(), founding::Said::channel());
             let (other_releases, crier) = (self.other_releases.clone(), self.crier.clone());
             let unproven = (!other_releases.has_fitted(peer)).then(|| said.clone());
-            let (previewer, (previews, inbox)) = (self.previewer.clone(), tokio::sync::mpsc::channel(64));
-            tasks.spawn(async move { previewer.link(peer, round_trip, inbox).await });
             tasks.spawn(report(name.clone(), async move { trader.link(peer, said, round_trip, log).await }));
             tasks.spawn(report(name.clone(), async move {
                 let introduction = founding::introduce(&site, &twins, peer, &mut control).await;
@@ -168,7 +163,7 @@ impl Gateway {
                 let (founding, level) = introduction?;
                 tracing::debug!(%peer, %level, "introduced");
                 accepted.send_replace(Some(founding));
-                marks.link(peer, control, &steward, crier.link(peer, level), previews).await
+                marks.link(peer, control, &steward, crier.link(peer, level)).await
             }));
             tasks.spawn(async move {
                 // Unlike entries, wants and offers are not signed, so another release might misread them.

@@ -2,7 +2,6 @@
 //! lanes and the site log. A new link starts from what each side holds, so any interruption resumes.
 
 mod dispatch;
-pub(crate) mod previews;
 pub(crate) mod transfer;
 pub mod wire;
 

@@ -108,8 +108,6 @@ impl Wan {
             versions.extend(if view.is_primary() { view.earlier_versions(newest) } else { Vec::new() });
         }
         versions.retain(|(it, _)| !authors.contains(&it.version.origin.site) && !view.is_stored(*it));
-        // Only its own entry can make one stored that has come as a preview, and that may be at sea.
-        versions.retain(|(it, _)| !view.is_early(*it));
         versions
     }
 

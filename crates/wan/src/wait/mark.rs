@@ -26,7 +26,6 @@ use tokio::task::JoinSet;
 
 use crate::hubs::{self, Plan, steward::Steward};
 use crate::links::twins::Twins;
-use crate::log::previews;
 use crate::log::wire::compress::Unpacker;
 use crate::log::wire::elastic::Elastic;
 use crate::metered::{self, Meter};
@@ -63,10 +62,6 @@ pub(crate) enum Topic {
     Holds(Vec<Content>),
     /// The sites of which it has seen two copies running, as a `Vec<SiteId>`.
     Twins,
-    /// Its [`hawser_tree::Prospect`].
-    Prospect,
-    /// Like [`Self::Saved`], without the entries that wait for what it has seen early.
-    Sealed,
     /// What its link has [carried](crate::metered::ledgers).
     Ledgers,
     /// Its [summary](super::summary), as a `Vec<u8>`.
@@ -93,7 +88,6 @@ enum Message {
         signature: Signature,
     },
     Hubs(hubs::Message),
-    Previews(previews::Message),
     /// Any other, as the next part of the link's compressed stream.
     Packed(Bytes),
     Notices(notices::Message),
@@ -123,7 +117,7 @@ impl Message {
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let is_bounded = |message: &Self| match message {
             Self::Ask { path, .. } | Self::Tell { path, .. } => path.len() <= COPIES + 2,
-            Self::Waiting(_) | Self::Hubs(_) | Self::Previews(_) | Self::Packed(_) | Self::Notices(_) => true,
+            Self::Waiting(_) | Self::Hubs(_) | Self::Packed(_) | Self::Notices(_) => true,
         };
         let message = (bytes.len() <= MAX_MESSAGE_BYTES).then(|| codec::decode(bytes)).transpose()?;
         message.filter(is_bounded).ok_or_else(|| DecodeError::Malformed("it is too long".into()))
@@ -146,16 +140,6 @@ pub(crate) struct Marks {
 }
 
 /// Names all that this site had saved or received when this was called.
-async fn take_with_steps(site: &Site) -> Vector {
-    take(site).await;
-    let (mut positions, last) = (site.positions(), site.view().tree().last_layer());
-    while site.view().tree().first_step().is_some_and(|first| first <= last) {
-        crate::wait::next_change(&mut positions).await;
-    }
-    site.view().log().held()
-}
-
-/// Likewise, but for its work on what it has seen early.
 pub(crate) async fn take(site: &Site) -> Vector {
     // A file that was closed is saved, but it has no entry until its last handle has gone too.
     let shared = Mutex::new(HashMap::<Ino, HashSet<_>>::new());
@@ -186,19 +170,10 @@ pub(crate) async fn await_sealed(site: &Site, matter: impl Fn(&DraftInfo) -> boo
     }
 }
 
-/// Logs the work on what this site has seen early now, for those who cannot wait for other sites.
-pub(crate) async fn flush_steps(site: &Site) {
-    if site.view().tree().lead().steps > 0 {
-        let _ = site.execute_remote(hawser_replica::Command::Unwind(hawser_replica::Unwinding::Flush)).await;
-    }
-}
-
 /// What this site has to say on `topic`, encoded.
 pub(crate) async fn report(site: Site, twins: &Twins, inquiries: &Inquiries, topic: Topic) -> Vec<u8> {
     match topic {
-        Topic::Saved => codec::encode(&take_with_steps(&site).await),
-        Topic::Sealed => codec::encode(&take(&site).await),
-        Topic::Prospect => hawser_site::blocking(move || codec::encode(&site.view().log().prospect())).await,
+        Topic::Saved => codec::encode(&take(&site).await),
         Topic::Lacking => {
             hawser_site::blocking(move || codec::encode(&Lacking::of(&site.view().log()))).await
         }
@@ -265,11 +240,6 @@ impl Marks {
     }
 
     /// Likewise.
-    pub(crate) fn tell_previews(&self, peer: SiteId, message: previews::Message) -> bool {
-        self.tell(peer, Message::Previews(message))
-    }
-
-    /// Likewise.
     pub(crate) fn tell_notices(&self, peer: SiteId, message: notices::Message) -> bool {
         self.tell(peer, Message::Notices(message))
     }
@@ -313,7 +283,6 @@ impl Marks {
         mut lane: Lane,
         steward: &Steward,
         notices: notices::Linked<'_>,
-        previews: mpsc::Sender<previews::Message>,
     ) -> Result<(), LinkError> {
         let (queue, mut queued) = mpsc::channel::<Message>(QUEUED_MESSAGES);
         self.waits.lock().remove(&peer);
@@ -345,7 +314,6 @@ impl Marks {
                     Message::Tell { nonce, path, report, signature } => {
                         self.pass_back(nonce, path, report, signature)
                     }
-                    Message::Previews(message) => _ = previews.send(message).await,
                     Message::Packed(_) => {
                         return Err(DecodeError::Malformed("it is packed twice".into()).into());
                     }

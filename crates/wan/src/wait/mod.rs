@@ -162,8 +162,6 @@ impl Wan {
             self.inherit_history(&names, progress).await;
         }
 
-        self.until(progress, |rows| rows.log().has_due_grafts().then_some(Waiting::Entries)).await;
-
         // A lock here can hide another site's change, and so can a draft, such as one that renames the file.
         if sites.len() > 1 {
             self.await_programs(progress).await;
@@ -194,11 +192,9 @@ impl Wan {
         let mut silent: BTreeMap<_, _> = sites.into_iter().map(|member| (member.id, member.name)).collect();
         let ask = |&site: &SiteId| {
             let wan = self.clone();
-            // What has been saved here can be read here, whatever its entry waits for.
-            let is_local = goal == Goal::Readable && site == self.0.net.site();
             async move {
                 tokio::select! {
-                    mark = wan.report_of(site, if is_local { mark::Topic::Sealed } else { mark::Topic::Saved }) => (site, mark),
+                    mark = wan.report_of(site, mark::Topic::Saved) => (site, mark),
                     () = wan.retirement_of(site) => (site, Vector::default()),
                 }
             }

@@ -160,16 +160,6 @@ pub(super) const UPHEAVALS: [(u32, Draw<Step>); 5] = [
     (2, |g, _, _| if g.rng.random() { Step::Restore(PRIMARY) } else { Step::Lose(PRIMARY) }),
 ];
 
-/// What also happens in the seeds with previews.
-pub(super) const PREVIEWS: [(u32, Draw<Step>); 1] = [(60, |g, _, s| {
-    Step::Preview(
-        s,
-        g.peer(s),
-        *[0, 0, 0, 1, 2, 5].choose(&mut g.rng).expect("not empty"),
-        g.rng.random_ratio(4, 5),
-    )
-})];
-
 /// What also happens in the seeds in which nodes stall.
 pub(super) const STALLS: [(u32, Draw<Step>); 3] = [
     (8, |g, _, s| Step::Stall(s, g.user())),

@@ -19,8 +19,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::history::{Act, PRIMARY, Setup, SiteIndex, Step, User};
 use crate::world::World;
 use mixes::{
-    Draw, EDITING, FORGETTING, LOCKING, PREVIEWS, REARRANGING, STALLS, UPHEAVALS, WEATHER, WORK, tilt,
-    weighted,
+    Draw, EDITING, FORGETTING, LOCKING, REARRANGING, STALLS, UPHEAVALS, WEATHER, WORK, tilt, weighted,
 };
 
 const USERS: User = 3;
@@ -46,8 +45,8 @@ pub const FEEDER_SEEDS: std::ops::Range<u64> = 3 << 40..1 << 42;
 /// In these seeds sites are often revoked or retired, and go on passing their work to those that have not heard.
 pub const THEFT_SEEDS: std::ops::Range<u64> = 1 << 46..1 << 47;
 
-/// In these seeds sites also see each other's changes ahead of their logs.
-pub const PREVIEW_SEEDS: std::ops::Range<u64> = 1 << 40..1 << 41;
+/// In these seeds a fleet has two to four sites.
+pub const SMALL_FLEET_SEEDS: std::ops::Range<u64> = 1 << 40..1 << 41;
 
 /// The source of one seed's steps.
 pub struct Generator {
@@ -93,7 +92,7 @@ impl Generator {
         let sites = if rng.random_ratio(1, 25) { rng.random_range(6..=20) } else { rng.random_range(2..=5) };
         let sites = if HUB_SEEDS.contains(&seed) || THEFT_SEEDS.contains(&seed) {
             4
-        } else if PREVIEW_SEEDS.contains(&seed) {
+        } else if SMALL_FLEET_SEEDS.contains(&seed) {
             2 + sites % 3
         } else {
             sites
@@ -162,17 +161,8 @@ impl Generator {
         if seed >= LATER_SEEDS && generator.rng.random_ratio(1, 6) {
             generator.weather.push((3, |_, _, s| Step::Expel(s)));
         }
-        if PREVIEW_SEEDS.contains(&seed) {
-            generator.weather.extend(PREVIEWS);
-            if generator.rng.random_ratio(1, 3) {
-                generator.weather.push((4, |_, _, s| Step::GiveUp(s)));
-            }
-        }
         if THEFT_SEEDS.contains(&seed) {
             generator.weather.extend(thefts::THEFTS);
-            if seed & 1 << 45 != 0 {
-                generator.weather.extend(PREVIEWS);
-            }
         }
         if HUB_SEEDS.contains(&seed) {
             generator.weather.push((20, |g, w, s| Step::Hub(s, g.linked(w, s))));

@@ -157,7 +157,6 @@ impl World {
     }
 
     fn do_duties(&mut self, index: SiteIndex, may_pause: bool) -> Checked {
-        self.unwind(index)?;
         for _ in 0..MAX_ROUNDS {
             if self.sites[index].exchange.is_outdated(&Log::new(self.rows(index))) {
                 self.reopen(index);

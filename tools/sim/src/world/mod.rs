@@ -1,6 +1,5 @@
 //! The simulated fleet, and what each step of a history does to it.
 
-mod ahead;
 mod bytes;
 mod links;
 mod office;
@@ -195,9 +194,6 @@ impl World {
                 self.meet(a, b)?;
                 indexes_agree(&self.view(a), self.shown(a))?;
             }
-
-            Step::Preview(from, to, age, whole) => self.preview((from, to), age, whole)?,
-            Step::GiveUp(site) => self.give_up(site)?,
 
             Step::Fetch(site, from, mask) => self.fetch(site, from, mask),
             Step::Land(site) => drop(self.land(site)?),

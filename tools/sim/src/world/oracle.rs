@@ -22,16 +22,6 @@ impl World {
     /// That in turn must be what is shown now, unless a draft hides what another site did. Nor does it
     /// know of names that wait for a fork, so on the copy those forks land, nor of locks, so those end.
     pub(super) fn watch_replica(&mut self, index: SiteIndex, now: Time) -> Checked {
-        // It knows only logs. What is shown ahead of one has all the other checks, and this one once the log has caught up.
-        if self.view(index).lead().has_layers() {
-            let (view, log) = (self.view(index), Log::new(self.rows(index)));
-            let mut early =
-                self.shown(index).nodes().filter(|node| node.members.iter().all(|it| view.is_early(*it)));
-            let called =
-                early.find(|node| log.is_committed(node.item.ino) == Ok(true)).map(|node| &node.path);
-            ensure!(called.is_none(), Promise::NeverEarly, "{called:?} is called committed");
-            return Ok(());
-        }
         let site = &self.sites[index];
         let drafts = self.view(index).drafts();
         let is_frozen = self.view(index).totals().frozen > 0;

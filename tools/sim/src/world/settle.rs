@@ -59,9 +59,6 @@ impl World {
                 self.administer()?;
             }
             if commands == self.commands {
-                sites.clone().try_for_each(|site| self.adopt_lost_grafts(site))?;
-            }
-            if commands == self.commands {
                 break;
             }
         }

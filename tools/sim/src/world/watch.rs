@@ -6,7 +6,6 @@ use hawser_tree::storage::{Changes, Rows, Table};
 use hawser_tree::{Call, DraftInfo, Event, Frozen, Stopwatch, View};
 
 use super::World;
-use super::ahead::is_overtaken_early;
 use super::oracle::held_back;
 use super::site::Site;
 use super::users::node_of;
@@ -86,13 +85,6 @@ impl World {
         let may_part =
             matches!(&command, Command::Call { call, .. } if self.changes_a_groups_folder(index, call));
         self.tally.count_if(may_part, "call: rights changed on a folder of two owners");
-        let early =
-            (started && self.view(index).lead().has_layers()).then(|| {
-                let (here, view) = (self.sites[index].disk.here.iter().copied(), self.view(index));
-                Vec::from_iter(here.filter(|seen| {
-                    view.is_early(*seen) || is_overtaken_early(&view, self.shown(index), *seen)
-                }))
-            });
         let was_adopting = started && Log::new(self.rows(index)).is_adopting();
         self.tally.count_if(
             was_adopting && log_grew && matches!(command, Command::Call { .. }),
@@ -232,12 +224,7 @@ impl World {
         ) {
             gained.iter().for_each(|entry| self.gone.allow(entry));
         }
-        // What has been adopted is here under another id, and the bytes of what was overtaken may have been reclaimed.
-        if let Some(early) = &early {
-            let disk = &mut self.sites[index].disk;
-            disk.here.retain(|seen| !early.contains(seen) || View::new(&disk.rows).has_landed(*seen));
-        }
-        if early.is_some() || was_adopting {
+        if was_adopting {
             let (disk, versions) = (&mut self.sites[index].disk, self.archive.versions());
             // It may have had a version forgotten in a commit that it now takes back.
             let forgotten = self.archive.forgotten().filter(|seen| !View::new(&disk.rows).has_landed(*seen));

@@ -10,7 +10,6 @@ mod hubs;
 mod locks;
 mod logs;
 mod missing;
-mod previews;
 mod privacy;
 mod reclaiming;
 mod refusals;

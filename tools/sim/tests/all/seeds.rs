@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use hawser_sim::history::History;
-use hawser_sim::{GROUP_SEEDS, LATER_SEEDS, PREVIEW_SEEDS};
+use hawser_sim::{GROUP_SEEDS, LATER_SEEDS, SMALL_FLEET_SEEDS};
 use rayon::prelude::*;
 
 #[test]
@@ -29,15 +29,10 @@ fn so_do_seeds_in_which_nodes_stall_and_living_sites_are_retired() {
 }
 
 #[test]
-fn so_do_seeds_in_which_sites_see_changes_ahead_of_their_logs() {
-    let report = hawser_sim::run_seeds(PREVIEW_SEEDS.start..PREVIEW_SEEDS.start + 500, 1);
+fn so_do_seeds_of_small_fleets() {
+    let report = hawser_sim::run_seeds(SMALL_FLEET_SEEDS.start..SMALL_FLEET_SEEDS.start + 500, 1);
     if let Some(failure) = report.failures.into_iter().next() {
         panic!("{}", failure.shrunk());
-    }
-    for name in
-        ["a step is logged", "another file is in the way", "declined", "entries were lost", "given up"]
-    {
-        assert!(report.tally.get(&format!("ahead: {name}")) > 0, "this never happened: {name}");
     }
 }
 

@@ -125,7 +125,7 @@ impl Puller {
     /// Drops the job, for its version's successor if that has been waiting for it.
     fn move_on(&mut self, now: Duration, key: Key, wants: &dyn Wants) {
         let (Some(job), Key::File(object, _)) = (self.remove(key), key) else { return };
-        // A successor that had come as a preview has another key by now.
+        // Its successor may have another key by now.
         self.handle_changed(object);
         for wanted in wants.of(object).into_iter().filter(|wanted| job.outdated && wanted.key() == key) {
             let class = if job.wanted.is_some_and(|old| old.class() == wanted.class()) {

@@ -57,7 +57,7 @@ fn a_burst_of_saves_passes_a_backlog_that_has_not_begun() {
 }
 
 #[test]
-fn a_burst_of_previews_does_not_wait_for_the_log() {
+fn a_burst_of_saves_does_not_wait_for_the_log() {
     let mut world = World::new();
     world.run(2);
     world.sites[HERE].puller.handle_entries_coming([id(AUTHOR)].into());
@@ -67,7 +67,7 @@ fn a_burst_of_previews_does_not_wait_for_the_log() {
 }
 
 #[test]
-fn previews_keep_their_window_when_their_entries_name_another_author() {
+fn saves_keep_their_window_whoever_is_named_their_author() {
     let mut world = behind_a_backlog();
     let name_author = |world: &mut World, site| {
         world.sites[HERE].tree.0.range_mut(object(2000)..).for_each(|(_, it)| it.author = id(site));
