@@ -1,15 +1,16 @@
 //! A directory on this machine as a source. Links are copied, never followed.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
-use std::os::unix::ffi::OsStringExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
-use hawser_model::{Attrs, Body, Special, Time};
+use hawser_model::{Attrs, Body, Name, Special, Time};
+use hawser_tree::Companion;
 use rustix::fs::{Mode, OFlags};
 
 use crate::Error;
@@ -106,26 +107,42 @@ impl Unread {
 impl Walk<'_> {
     fn list(&mut self, directory: Handle, path: &Path) -> Result<(), Error> {
         let directory = Rc::new(directory);
-        for name in
-            names(&directory).or_else(|error| self.packer.problem(path, error).map(|()| Vec::new()))?
-        {
-            let path = path.join(&name);
-            match directory.child(&name) {
-                Ok(handle) => self.add(&directory, &path, &handle)?,
-                Err(error) => self.packer.problem(&path, error)?,
+        let names =
+            names(&directory).or_else(|error| self.packer.problem(path, error).map(|()| Vec::new()))?;
+        for group in with_their_logs(names) {
+            let (mut paths, mut handles) = (Vec::new(), Vec::new());
+            for name in group {
+                match directory.child(&name) {
+                    Ok(handle) => {
+                        paths.push(path.join(name));
+                        handles.push(handle);
+                    }
+                    Err(error) => self.packer.problem(&path.join(name), error)?,
+                }
+            }
+            for (path, handle) in paths.iter().zip(&handles) {
+                self.add(&directory, path, handle, &handles)?;
             }
         }
         Ok(())
     }
 
-    fn add(&mut self, parent: &Rc<Handle>, path: &Path, handle: &Handle) -> Result<(), Error> {
+    fn add(
+        &mut self,
+        parent: &Rc<Handle>,
+        path: &Path,
+        handle: &Handle,
+        group: &[Handle],
+    ) -> Result<(), Error> {
         let (stat, packer) = (&handle.stat, &mut *self.packer);
         if let Err(reason) = self.bounds.check(handle) {
             return packer.problem(path, reason);
         }
         match describe(path, handle).and_then(|found| Ok((found, body(handle)?))) {
             Err(error) => packer.problem(path, error),
-            Ok((found, None)) => packer.file(found, stat.len(), || Steady::open(handle)),
+            Ok((found, None)) => {
+                packer.file(found, stat.len(), || Ok(Steady { group, ..Steady::open(handle)? }))
+            }
             Ok((found, Some(body))) => {
                 if stat.is_dir() && path.as_os_str().len() <= MAX_PATH_BYTES {
                     self.unread.push(Unread {
@@ -138,6 +155,19 @@ impl Walk<'_> {
             }
         }
     }
+}
+
+/// Each name by itself, but a database together with its logs, which fit it only as they are at one moment.
+fn with_their_logs(names: Vec<OsString>) -> Vec<Vec<OsString>> {
+    let (mut groups, mut places) = (Vec::new(), HashMap::new());
+    for name in names {
+        let database = Name::new(name.as_bytes()).ok().and_then(|name| Companion::of(&name));
+        let key = database.map_or_else(|| name.as_bytes().to_vec(), |(_, database)| database.into());
+        let place = *places.entry(key).or_insert(groups.len());
+        groups.resize(groups.len().max(place + 1), Vec::new());
+        groups[place].push(name);
+    }
+    groups
 }
 
 pub(crate) fn describe<'a>(path: &'a Path, handle: &Handle) -> io::Result<Found<'a>> {
@@ -160,23 +190,39 @@ pub(crate) fn describe<'a>(path: &'a Path, handle: &Handle) -> io::Result<Found<
 }
 
 /// A file that fails at its end unless it is still as it was listed. People may be working in the source.
-pub(crate) struct Steady<'a>(File, &'a Metadata);
+pub(crate) struct Steady<'a> {
+    file: File,
+    listed: &'a Handle,
+    opened: Metadata,
+    /// The files that must not have changed either.
+    group: &'a [Handle],
+}
 
 impl<'a> Steady<'a> {
     /// It does not wait for whoever holds a lease on the file.
     pub fn open(handle: &'a Handle) -> io::Result<Self> {
         let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        Ok(Self(rustix::fs::open(handle.path(), flags, Mode::empty())?.into(), &handle.stat))
+        let file = File::from(rustix::fs::open(handle.path(), flags, Mode::empty())?);
+        Ok(Self { opened: file.metadata()?, file, listed: handle, group: &[] })
+    }
+
+    fn has_changed(&self) -> io::Result<bool> {
+        let state = |stat: &Metadata| (stat.len(), stat.mtime(), stat.mtime_nsec());
+        for handle in self.group.iter().filter(|it| it.stat.is_file()).chain([self.listed]) {
+            if state(&handle.stat_now()?) != state(&handle.stat) {
+                return Ok(true);
+            }
+        }
+        // Its owner can put the other time back.
+        let changed_at = |stat: &Metadata| (stat.ctime(), stat.ctime_nsec());
+        Ok(changed_at(&self.file.metadata()?) != changed_at(&self.opened))
     }
 }
 
 impl Read for Steady<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let state = |stat: &Metadata| (stat.len(), stat.mtime(), stat.mtime_nsec());
-        match self.0.read(buffer)? {
-            0 if state(&self.0.metadata()?) != state(self.1) => {
-                Err(io::Error::other("it changed while it was read"))
-            }
+        match self.file.read(buffer)? {
+            0 if self.has_changed()? => Err(io::Error::other("it changed while it was read")),
             read => Ok(read),
         }
     }

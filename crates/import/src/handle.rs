@@ -56,6 +56,10 @@ impl Handle {
         format!("/proc/self/fd/{}", self.file.as_raw_fd()).into()
     }
 
+    pub fn stat_now(&self) -> io::Result<Metadata> {
+        self.file.metadata()
+    }
+
     /// Where a link points.
     pub fn target(&self) -> io::Result<PathBuf> {
         let target = rustix::fs::readlinkat(&self.file, "", Vec::new())?;

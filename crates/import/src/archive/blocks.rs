@@ -103,7 +103,7 @@ impl<R: Read> Blocks<R> {
         self.fill(&mut [0; BLOCK_BYTES][..padding])?;
         self.fill(header.as_mut_bytes())?;
         match (is_header(header.as_bytes()), std::mem::replace(&mut self.has_begun, true)) {
-            (true, _) => Ok(Some(header)),
+            (true, _) => Ok(Some(as_tar_reads(header))),
             _ if *header.as_bytes() == [0; BLOCK_BYTES] => Ok(None),
             (_, true) => Err(io::Error::other("the tar stream is damaged: a header has the wrong checksum")),
             (_, false) => Err(io::Error::other("it is not a tar archive, or its first header is damaged")),
@@ -151,6 +151,21 @@ impl<R: Read> Read for Blocks<R> {
         self.data_left -= length as u64;
         Ok(length)
     }
+}
+
+/// The tar library is stricter than GNU tar. That needs no version to heed a path's prefix, and reads a blank number as 0.
+fn as_tar_reads(mut header: Header) -> Header {
+    let (magic, version) = header.as_mut_bytes()[257..265].split_at_mut(6);
+    if magic == b"ustar\0" {
+        version.copy_from_slice(b"00");
+    }
+    let old = header.as_old_mut();
+    for number in [&mut old.uid[..], &mut old.gid, &mut old.mtime] {
+        if number.iter().all(|byte| b"\0 ".contains(byte)) {
+            number[0] = b'0';
+        }
+    }
+    header
 }
 
 /// Takes `bytes` from what is left of [`MAX_HEADER_BYTES`].

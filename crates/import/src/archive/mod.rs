@@ -1,5 +1,6 @@
 //! A tar stream as a source.
 
+mod asides;
 mod blocks;
 mod compression;
 mod pax;
@@ -17,6 +18,7 @@ use hawser_model::{Attrs, Body, Special, Time};
 use self::blocks::{BLOCK_BYTES, Blocks, Entry};
 use self::sparse::Filled;
 use crate::Error;
+use crate::attributes::close_for_list;
 use crate::packer::{Found, Packer};
 
 /// What `tar` writes after its first block of zeros, at most: a second, and the rest of a record of 20.
@@ -24,8 +26,9 @@ const MAX_PADDING_BYTES: usize = 20 * BLOCK_BYTES;
 
 pub(crate) fn read(stream: impl Read, packer: &mut Packer) -> Result<(), Error> {
     let mut blocks = Blocks::new(compression::unpacked(stream)?);
+    let mut has_mac_list = None;
     while let Some(entry) = blocks.next()? {
-        add(&entry, &mut blocks, packer)?;
+        add(&entry, &mut blocks, &mut has_mac_list, packer)?;
         packer.skip(&mut blocks)?;
     }
     let mut padding = Padding { bytes: blocks.into_rest(), zeros: 0 };
@@ -41,7 +44,13 @@ pub(crate) fn read(stream: impl Read, packer: &mut Packer) -> Result<(), Error> 
     Ok(())
 }
 
-fn add(entry: &Entry, data: impl Read, packer: &mut Packer) -> Result<(), Error> {
+/// A Mac writes an entry's access list just before it, and `has_mac_list` is what the last such list was for.
+fn add(
+    entry: &Entry,
+    mut data: impl Read,
+    has_mac_list: &mut Option<PathBuf>,
+    packer: &mut Packer,
+) -> Result<(), Error> {
     let Entry { header, records, size, .. } = entry;
     let path_of =
         |stated: Option<&[u8]>, plain: &[u8]| PathBuf::from(OsStr::from_bytes(stated.unwrap_or(plain)));
@@ -59,13 +68,22 @@ fn add(entry: &Entry, data: impl Read, packer: &mut Packer) -> Result<(), Error>
     if (b'1'..=b'6').contains(&kind) && *size > 0 {
         return stop("has a size that cannot be made out");
     }
-    let found = match describe(&path, entry) {
+    let mut found = match describe(&path, entry) {
         Ok(found) => found,
         Err(error) => return packer.problem(&path, error),
     };
+    if has_mac_list.take().is_some_and(|listed| listed == path) {
+        found.losses.push(close_for_list(&mut found.attrs, asides::MAC_LIST));
+    }
     let body = match kind {
         b'0' | b'7' | b'S' => match Filled::new(entry, data) {
-            Ok(bytes) => return packer.file(found, bytes.size, || Ok(bytes)),
+            Ok(mut bytes) => {
+                return packer.file(found, bytes.size, || {
+                    let head;
+                    (*has_mac_list, head) = asides::mac_list_in(&path, &mut bytes)?;
+                    Ok(io::Cursor::new(head).chain(bytes))
+                });
+            }
             Err(error) => Err(error),
         },
         b'1' => return packer.copy(found, &link),
@@ -73,7 +91,14 @@ fn add(entry: &Entry, data: impl Read, packer: &mut Packer) -> Result<(), Error>
         b'3' => device(entry).map(Special::CharDevice).map(Body::Special),
         b'4' => device(entry).map(Special::BlockDevice).map(Body::Special),
         // The second is from one of GNU's incremental backups. Its data lists the names in it.
-        b'5' | b'D' => Ok(Body::Directory),
+        b'5' | b'D' => {
+            packer.add(found, Body::Directory)?;
+            return asides::read_names(
+                &path,
+                records.get("GNU.dumpdir").unwrap_or_default().chain(&mut data),
+                packer,
+            );
+        }
         b'6' => Ok(Body::Special(Special::Fifo)),
         b'M' => Err(io::Error::other("it continues a file from an earlier volume")),
         other => Err(io::Error::other(format!(

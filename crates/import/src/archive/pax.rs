@@ -14,7 +14,8 @@ use tar::Header;
 use crate::attributes::close_for_list;
 
 /// In these lists, one that ends with a dot stands for all keys that begin with it.
-const OF_ONE_ENTRY: &[&str] = &["path", "linkpath", "size", "GNU.sparse.", "GNU.volume.filename"];
+const OF_ONE_ENTRY: &[&str] =
+    &["path", "linkpath", "size", "GNU.sparse.", "GNU.dumpdir", "GNU.volume.filename"];
 const OF_ATTRIBUTES: &[&str] = &[
     "uid",
     "gid",
@@ -35,7 +36,6 @@ const NOT_KEPT: &[&str] = &[
     "comment",
     "charset",
     "hdrcharset",
-    "GNU.dumpdir",
     "GNU.volume.label",
     "LIBARCHIVE.creationtime",
     "LIBARCHIVE.symlinktype",

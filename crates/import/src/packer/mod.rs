@@ -164,6 +164,27 @@ impl Packer {
         }
     }
 
+    /// For a name that the source has, though this archive leaves it to an earlier one.
+    pub fn expect(&mut self, source: &Path) -> Result<(), Error> {
+        match self.names(source).ok().and_then(|path| Some((self.in_tree(&path)?, path))) {
+            Some((there, path)) => {
+                self.originals.note(&path, Some((&there.body, &there.attrs)), false);
+                self.batch.unchanged += 1;
+                self.count()
+            }
+            None => self.problem(source, "only an earlier archive has it, and the tree lacks it"),
+        }
+    }
+
+    /// For a directory that has been renamed since an earlier archive.
+    pub fn note_rename(&mut self, from: &Path) -> Result<(), Error> {
+        let path = self.names(from).unwrap_or_else(|_| self.to.clone());
+        self.report(
+            &path,
+            short(Extent::Part, "the source has renamed it, which an import does not; import a full archive"),
+        )
+    }
+
     /// Counts a file that is `there` already.
     fn keep(&mut self, mut parcel: Parcel, there: &Item) -> Result<(), Error> {
         self.originals.note(&parcel.path, Some((&there.body, &there.attrs)), false);
