@@ -4,9 +4,12 @@
 //! twice. So the first call has all the names read from one view, and the handle keeps them. A large
 //! directory is read on another thread, while the caller works through the pages that are ready.
 //!
+//! An NFS server opens the directory anew for each call. Its offsets are hashes of the names, which hold in any view.
+//!
 //! That memory is the node's, so each user has only so much of it.
 
 use std::collections::HashMap;
+use std::hash::{DefaultHasher, Hasher};
 use std::sync::Arc;
 
 use hawser_model::Kind;
@@ -46,7 +49,7 @@ impl Share {
         if *taken - self.bytes[part] > USER_BYTES[part] {
             return Err(Errno::NOMEM);
         }
-        let bytes: usize = page.items.iter().map(|item| item.name.len() + ITEM_BYTES).sum();
+        let bytes: usize = page.items.iter().map(|(_, item)| item.name.len() + ITEM_BYTES).sum();
         *taken += bytes;
         self.bytes[part] += bytes;
         Ok(())
@@ -83,22 +86,24 @@ pub struct Listing {
 impl Listing {
     /// Each item, with the offset at which to go on after it.
     pub fn items(&self) -> impl Iterator<Item = (u64, &DirItem)> {
-        let rest = self
-            .pages
-            .iter()
-            .flat_map(|page| &page.items[self.offset.saturating_sub(page.offset) as usize..]);
-        (self.offset + 1..).zip(rest)
+        let passed = |page: &Page| page.items.partition_point(|(next, _)| *next <= self.offset);
+        self.pages.iter().flat_map(move |page| &page.items[passed(page)..]).map(|(next, item)| (*next, item))
     }
 }
 
 struct Page {
     offset: u64,
-    items: Vec<DirItem>,
+    /// In the order of the offsets that follow them.
+    items: Vec<(u64, DirItem)>,
 }
 
 impl Page {
+    fn counted_from(offset: u64, items: impl IntoIterator<Item = DirItem>) -> Self {
+        Self { offset, items: (offset + 1..).zip(items).collect() }
+    }
+
     fn end(&self) -> u64 {
-        self.offset + self.items.len() as u64
+        self.items.last().map_or(self.offset, |(next, _)| *next)
     }
 }
 
@@ -140,7 +145,11 @@ impl FileSystem {
                 self.admit_workstations(caller, handle.dir, crate::nfs::READ)?;
                 let share = Share { memory: self.0.listings.clone(), uid: caller.uid, bytes: [0, 0] };
                 handle.pages.lock().take();
-                let pages = list(self.0.site.fresh().await, handle.dir, share)?;
+                let (rows, dir) = (self.0.site.fresh().await, handle.dir);
+                let pages = match self.acts_for_workstations(caller) {
+                    true => hawser_site::blocking(move || list_by_hash(&rows, dir, share)).await?,
+                    false => list(rows, dir, share)?,
+                };
                 handle.pages.lock().insert(pages).clone()
             }
         };
@@ -155,15 +164,32 @@ impl FileSystem {
     }
 }
 
-fn list(rows: View, dir: Ino, mut share: Share) -> Result<Pages> {
+fn dots(rows: &View, dir: Ino) -> [DirItem; 2] {
     let parent = rows.tree().locate(dir).map_or(dir, |at| at.dir);
-    let dots = [(".", dir), ("..", parent)].map(|(name, ino)| DirItem {
-        name: name.into(),
-        ino,
-        kind: Kind::Directory,
-    });
+    [(".", dir), ("..", parent)].map(|(name, ino)| DirItem { name: name.into(), ino, kind: Kind::Directory })
+}
+
+fn list_by_hash(rows: &View, dir: Ino, mut share: Share) -> Result<Pages> {
+    let offset_after = |item: &DirItem| {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(&item.name);
+        // Above those of the dots, and positive as an `off_t`.
+        hasher.finish() >> 2 | 1 << 62
+    };
+    let (mut page, mut next) = (Page::counted_from(0, dots(rows, dir)), Some(None));
+    while let Some(cursor) = next {
+        let (items, rest) = read_page(rows, dir, cursor.as_ref(), PAGE_NAMES)?;
+        page.items.extend(items.into_iter().map(|item| (offset_after(&item), item)));
+        next = rest.map(Some);
+    }
+    page.items.sort_unstable_by_key(|(next, _)| *next);
+    share.take(&page)?;
+    Ok(watch::channel(Ok((vec![Arc::new(page)], share))).1)
+}
+
+fn list(rows: View, dir: Ino, mut share: Share) -> Result<Pages> {
     let (items, mut next) = read_page(&rows, dir, None, FIRST_PAGE_NAMES)?;
-    let first = Page { offset: 0, items: dots.into_iter().chain(items).collect() };
+    let first = Page::counted_from(0, dots(&rows, dir).into_iter().chain(items));
     let mut offset = first.end();
     share.take(&first)?;
     let (sender, pages) = watch::channel(Ok((vec![Arc::new(first)], share)));
@@ -173,7 +199,7 @@ fn list(rows: View, dir: Ino, mut share: Share) -> Result<Pages> {
                 let items;
                 (items, next) =
                     read_page(&rows, dir, Some(&cursor), PAGE_NAMES).expect("the view has not changed");
-                let page = Page { offset, items };
+                let page = Page::counted_from(offset, items);
                 offset = page.end();
                 sender.send_modify(|read| {
                     let Ok((pages, share)) = read else { return };
