@@ -4,21 +4,26 @@
 
 use std::sync::Arc;
 
+use hawser_site::Growing;
 use hawser_tree::{At, RenameMode};
 
 use crate::error::Cause;
-use crate::open::file::State;
+use crate::open::file::{OpenFile, State};
 use crate::open::handles::Handle;
 use crate::{Edit, FileSystem, Result};
+
+impl Growing for OpenFile {
+    fn size_at_rest(&self) -> Option<u64> {
+        self.state.try_lock().ok().map(|state| state.size())
+    }
+}
 
 impl FileSystem {
     pub(crate) async fn admit_edit(&self, handle: &Handle, state: &mut State, edit: &Edit) -> Result<()> {
         let (site, size) = (&self.0.site, edit.reach(state.size()));
         // A file may always be written again at the size that it had, also if its truncation has been saved.
-        if size <= state.size().max(state.base().size).max(state.size_at_open)
-            || !state.shown
-            || !site.may_have_quotas()
-        {
+        state.size_at_open = state.size_at_open.max(state.base().size);
+        if size <= state.size().max(state.size_at_open) || !state.shown || !site.may_have_quotas() {
             return Ok(());
         }
         let open = Arc::downgrade(&handle.file);

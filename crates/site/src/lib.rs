@@ -56,7 +56,7 @@ pub use bytes::{
     BytesError, Cargo, Damage, Departure, FullDisk, RoomSearch, Scrub, Scrubbed, SitePin, blocking,
     holds_sound,
 };
-pub use census::{Breakdown, OverQuota, Quota, Sums};
+pub use census::{Breakdown, Growing, OverQuota, Quota, Sums};
 pub use changes::{Applied, Cache, Change, Changes};
 pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
 pub use locks::{Family, Fence, Holder, Lock, LostLock, Mode};

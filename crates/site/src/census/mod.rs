@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::{Position, Site, View, blocking};
-pub use quotas::{OverQuota, Quota};
+pub use quotas::{Growing, OverQuota, Quota};
 use shelf::Shelf;
 pub use sums::{Breakdown, Sums};
 

@@ -6,7 +6,6 @@
 //! What counts is the last census, and the growth that this node has admitted since. With 1 MB left, a program that has
 //! written 600 kB and not yet closed leaves 400 kB for the next.
 
-use std::any::Any;
 use std::collections::HashMap;
 use std::sync::Weak;
 use std::time::{Duration, Instant};
@@ -49,9 +48,15 @@ pub(super) struct Books {
     waiting_since: Option<Instant>,
 }
 
+/// A file that a program has open.
+pub trait Growing: Send + Sync {
+    /// Its size with the writes that are not saved, or `None` during a call that may change that.
+    fn size_at_rest(&self) -> Option<u64>;
+}
+
 /// A file that is open here, or was at the last count.
 struct Growth {
-    open: Weak<dyn Any + Send + Sync>,
+    open: Weak<dyn Growing>,
     accounts: Vec<Account>,
     size: u64,
 }
@@ -77,7 +82,7 @@ impl Books {
         self.has_room(accounts, bytes).then(|| self.charge(accounts, bytes)).is_some()
     }
 
-    fn grow(&mut self, rows: &View, file: &Item, size: u64, open: Weak<dyn Any + Send + Sync>) -> bool {
+    fn grow(&mut self, rows: &View, file: &Item, size: u64, open: Weak<dyn Growing>) -> bool {
         let mut growth = match self.growing.remove(&file.ino) {
             Some(growth) => Growth { open, ..growth },
             None => Growth { open, accounts: accounts_of(rows, file), size: size_of(file) },
@@ -106,7 +111,9 @@ impl Books {
                 self.growing.remove(ino);
             }
         }
-        for (ino, growth) in std::mem::take(&mut self.growing) {
+        for (ino, mut growth) in std::mem::take(&mut self.growing) {
+            let at_rest = growth.open.upgrade().and_then(|open| open.size_at_rest());
+            growth.size = growth.size.min(at_rest.unwrap_or(u64::MAX));
             if let Some(file) = view.stat(ino).ok().filter(|file| size_of(file) < growth.size) {
                 let accounts = accounts_of(rows, &file);
                 self.charge(&accounts, growth.size - size_of(&file));
@@ -152,7 +159,7 @@ impl Site {
         &self,
         file: &Item,
         size: u64,
-        open: Weak<dyn Any + Send + Sync>,
+        open: Weak<dyn Growing>,
     ) -> Result<(), OverQuota> {
         self.admit_to_books(|books| books.grow(&self.view(), file, size, open.clone())).await
     }
