@@ -33,9 +33,26 @@ impl<W: Write> Write for Escaping<W> {
     }
 }
 
+/// Goes on when its reader has gone, so that `hawser verify | head` still comes to its verdict.
+struct Report<W>(W);
+
+impl<W: Write> Write for Report<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        unless_unread(self.0.write_all(bytes)).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        unless_unread(self.0.flush())
+    }
+}
+
+fn unless_unread(written: io::Result<()>) -> io::Result<()> {
+    written.or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })
+}
+
 /// Standard output, for text.
 pub(crate) fn stdout() -> impl Write {
-    Escaping(io::stdout().lock())
+    Escaping(Report(io::stdout().lock()))
 }
 
 /// As `eprintln!`, but escaped.

@@ -22,6 +22,13 @@ pub(crate) fn start(filter: &str, format: LogFormat) -> Result<()> {
     // A bare level means Hawser's own messages. The Raft library reports each missed heartbeat as an error.
     let filter = match filter.parse::<LevelFilter>() {
         Ok(level) => format!("warn,openraft=off,fuser=error,hawser={level}"),
+        // Any other word would name a module, and silence the rest.
+        Err(_) if !filter.contains('=') && !filter.starts_with("hawser") => {
+            let levels = "error, warn, info, debug or trace";
+            return Err(
+                BadUsage(format!("`{filter}` is no log level: give {levels}, or MODULE=LEVEL")).into()
+            );
+        }
         Err(_) => filter.to_owned(),
     };
     let filter = EnvFilter::try_new(filter).map_err(|error| BadUsage(format!("bad log filter: {error}")))?;

@@ -106,9 +106,9 @@ fn main() -> ExitCode {
 }
 
 fn fail(error: anyhow::Error) -> ExitCode {
-    // `hawser conflicts | head` has not failed.
+    // A version or an archive has not reached its reader whole. A shell gives this status for `SIGPIPE`.
     if error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
-        return ExitCode::SUCCESS;
+        return ExitCode::from(141);
     }
     say!("error: {error}");
     ExitCode::from(if error.is::<args::BadUsage>() { 2 } else { 1 })
