@@ -234,11 +234,12 @@ async fn follow_open_files(site: Site, files: OpenFiles) {
         let Change::Applied(applied) = changes.next().await else { continue };
         for (_, event) in &applied.events {
             let (Event::Inode(ino) | Event::Unlinked(ino)) = event else { continue };
-            let Some(file) = files.get(*ino) else { continue };
-            if matches!(event, Event::Unlinked(_)) {
-                file.mark_unlinked();
-            } else if let Ok(mut state) = file.state.try_lock() {
-                state.observe(&site, &site.view());
+            for file in files.saved_as(*ino) {
+                if matches!(event, Event::Unlinked(_)) {
+                    file.mark_unlinked(*ino);
+                } else if let Ok(mut state) = file.state.try_lock() {
+                    state.observe(&site, &site.view());
+                }
             }
         }
     }

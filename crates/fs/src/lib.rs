@@ -26,7 +26,7 @@ mod samba;
 mod sqlite;
 
 pub use annex::{Errand, Steward};
-pub use attributes::opening_up::AskNeighbours;
+pub use attributes::opening_up::{AskNeighbours, ToSave};
 pub use attributes::{Metadata, STATE_XATTR, SetMetadata};
 pub use editors::deputies::{AskForReaders, WhoHasRead};
 pub use error::{Errno, Result};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_fs::{FileSystem, Mount, WhoHasRead};
+use hawser_fs::{FileSystem, Mount, ToSave, WhoHasRead};
 use hawser_model::{NodeId, SiteName, codec};
 use hawser_net::{NodeAddr, Service};
 use hawser_site::{Holder, NodeStatus, Role, View};
@@ -69,6 +69,17 @@ enum Question {
     Uses(Ino),
     /// Which files are open for writing?
     Writing,
+    /// This file is about to be renamed, so save its writes. If that fails, the answer is empty.
+    SaveFile(Ino),
+}
+
+async fn save_for_neighbour(fs: FileSystem, writes: ToSave) -> Bytes {
+    // In a task of its own, since a save must run to its end.
+    let saved = tokio::spawn(async move { fs.save_for_neighbour(writes).await });
+    match timeout(REWRITES_LIMIT, saved).await {
+        Ok(Ok(Ok(()))) => codec::encode(&Vec::<Ino>::new()).into(),
+        _ => Bytes::new(),
+    }
 }
 
 /// What a neighbour has yet to be told of Samba's users.
@@ -95,14 +106,15 @@ impl Node {
             })
         }));
         let asker = node.clone();
-        fs.ask_neighbours_by(Box::new(move |ino| {
+        fs.ask_neighbours_by(Box::new(move |writes| {
             let node = asker.upgrade();
             Box::pin(async move {
                 let Some(node) = node else { return Vec::new() };
-                node.ask_neighbours::<Ino>(Question::SaveRewrites(ino), REWRITES_LIMIT)
-                    .await
-                    .into_keys()
-                    .collect()
+                let question = match writes {
+                    ToSave::Rewrites(ino) => Question::SaveRewrites(ino),
+                    ToSave::File(ino) => Question::SaveFile(ino),
+                };
+                node.ask_neighbours::<Ino>(question, REWRITES_LIMIT).await.into_keys().collect()
             })
         }));
         let asker = node.clone();
@@ -128,12 +140,10 @@ impl Node {
                     }
                     (Ok(Question::Uses(ino)), _) => return codec::encode(&fs.uses_of(ino).await).into(),
                     (Ok(Question::SaveRewrites(ino)), _) => {
-                        // In a task of its own, since a save must run to its end.
-                        let saved = tokio::spawn(async move { fs.save_rewrites(ino).await });
-                        let Ok(Ok(Ok(()))) = timeout(REWRITES_LIMIT, saved).await else {
-                            return Bytes::new();
-                        };
-                        Vec::new()
+                        return save_for_neighbour(fs, ToSave::Rewrites(ino)).await;
+                    }
+                    (Ok(Question::SaveFile(ino)), _) => {
+                        return save_for_neighbour(fs, ToSave::File(ino)).await;
                     }
                     (Ok(Question::Sightings(records)), _) => {
                         fs.add_sightings(&records);

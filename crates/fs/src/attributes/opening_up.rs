@@ -18,8 +18,18 @@ use crate::{Caller, Errno, FileSystem, Result};
 
 const READABLE_TO_ALL: u16 = 0o044;
 
-/// Has the site's other nodes [save their rewrites](FileSystem::save_rewrites), and returns those that have.
-pub type AskNeighbours = Box<dyn Fn(Ino) -> Pin<Box<dyn Future<Output = Vec<NodeId>> + Send>> + Send + Sync>;
+/// Staged writes that another node's call needs to have saved first.
+#[derive(Clone, Copy, Debug)]
+pub enum ToSave {
+    /// What has been written over a file, or over any beneath a directory.
+    Rewrites(Ino),
+    /// All writes to a file.
+    File(Ino),
+}
+
+/// Has the site's other nodes [save](FileSystem::save_for_neighbour), and returns those that have.
+pub type AskNeighbours =
+    Box<dyn Fn(ToSave) -> Pin<Box<dyn Future<Output = Vec<NodeId>> + Send>> + Send + Sync>;
 
 impl FileSystem {
     /// Says how to reach the other nodes' file systems.
@@ -53,7 +63,7 @@ impl FileSystem {
         let has_bytes = |item: &Item| item.body.bytes_apart().is_some();
         let may_expose = item.body.is_directory() || has_bytes(item);
         let Some(ask) = self.0.ask_neighbours.get().filter(|_| may_expose) else { return Ok(()) };
-        let (site, have_saved) = (&self.0.site, ask(item.ino).await);
+        let (site, have_saved) = (&self.0.site, ask(ToSave::Rewrites(item.ino)).await);
         let mut silent = Vec::from_iter(site.nodes().iter().map(|node| node.member.id));
         silent.retain(|node| *node != site.node() && !have_saved.contains(node));
         if silent.is_empty() {
@@ -98,8 +108,15 @@ impl FileSystem {
         caller.uid != 0 && is_deleted() && self.is_withheld_from(caller, file)
     }
 
-    /// Saves, as unfinished, what programs on this node have written over a file, or over any beneath a directory.
-    pub async fn save_rewrites(&self, ino: Ino) -> Result<()> {
+    /// Makes those writes durable, without calling them finished.
+    pub async fn save_for_neighbour(&self, writes: ToSave) -> Result<()> {
+        match writes {
+            ToSave::Rewrites(ino) => self.save_rewrites(ino).await,
+            ToSave::File(ino) => self.save_staged(ino).await,
+        }
+    }
+
+    async fn save_rewrites(&self, ino: Ino) -> Result<()> {
         let is_within = self.is_within(ino);
         let is_meant = |file: &OpenFile| {
             // A save may have brought it back under another number. One that is under way is not waited for yet.

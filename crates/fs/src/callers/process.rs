@@ -107,6 +107,13 @@ impl Process {
         status.lines().find_map(|line| line.strip_prefix("Uid:"))?.split_whitespace().nth(3)?.parse().ok()
     }
 
+    /// The ancestor that started its program, of which it is a fork. That may be itself.
+    pub fn first_of_its_name(self) -> u32 {
+        let name = read_proc(self.pid, "comm");
+        let namesakes = lineage(self.pid).into_iter().take_while(|pid| read_proc(*pid, "comm") == name);
+        namesakes.last().unwrap_or(self.pid)
+    }
+
     /// What tells it from any other process of this boot.
     pub fn life(self) -> (u32, u64) {
         (self.pid, self.started_ticks)

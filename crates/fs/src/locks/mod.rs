@@ -171,16 +171,13 @@ impl FileSystem {
             return Err(Errno::NOLCK);
         }
         self.save_and_unlock(&handle, lock.family, lock.owner, lock.range).await?;
-        // The edit that the locks stood for is over. Not so for Windows programs, which lock and unlock
-        // ranges in the middle of a save.
-        if !site.is_locked_here(file.ino) && handle.of_samba().is_none() {
-            let (turn, state) = (file.turn.lock().await, file.state.lock().await);
-            if state.holders == [handle.id]
-                && state.unsaved.is_none()
-                && !self.role_of(&state.item).stays_here
-            {
+        // Windows programs lock and unlock ranges in the middle of a save.
+        if handle.of_samba().is_none() {
+            let mut state = file.state.lock().await;
+            if state.holders.contains(&handle.id) && !handle.has_staged(&state) {
+                state.progress.note_unlock(handle.id);
                 drop(state);
-                self.call_whole(file, &turn).await;
+                self.finish_unlocked(file).await;
             }
         }
         handle.backoff.lock().note_answer(Instant::now());
@@ -204,6 +201,7 @@ impl FileSystem {
             self.leave_index(&handle.file, owner, &range).await;
         }
         self.0.site.unlock(handle.file.ino, family, owner, range).await;
+        self.finish_unlocked(&handle.file).await;
         saved
     }
 
@@ -239,17 +237,29 @@ impl FileSystem {
         if self.has_neighbours() {
             self.collect_mapped_pages(file).await;
         }
-        let (turn, state) = (self.turn_to_save(file).await, file.state.lock().await);
+        let (turn, mut state) = (self.turn_to_save(file).await, file.state.lock().await);
         let is_bystander = state.database.is_none() && through.is_some_and(|it| !it.has_part_in(&state));
         let is_nothing_to_save = is_bystander && state.unsaved.is_none();
         // A user who has written nothing must not be able to have other users' writes thrown away.
         let is_anothers = |uid| state.unsaved.iter().flat_map(|it| &it.programs).all(|it| it.uid != uid);
         let is_stranger = is_bystander && through.is_some_and(|it| it.uid != 0 && is_anothers(it.uid));
+        let writer = through.filter(|_| !is_bystander);
+        let is_whole = writer.map_or(Ok(()), |writer| state.check_whole(writer.id, Occasion::Close));
+        if let Some(writer) = writer.filter(|_| is_whole.is_ok()) {
+            self.note_word(writer, &mut state);
+        }
+        let resumer = writer.filter(|_| state.is_held_as_half());
         drop(state);
         let occasion = if is_bystander { Occasion::Unasked } else { Occasion::Close };
+        let save = async {
+            is_whole?;
+            self.save(file, &turn, occasion).await?;
+            let Some(resumer) = resumer else { return Ok(()) };
+            self.resume(resumer, &turn, occasion).await
+        };
         if !is_nothing_to_save
             && !file.is_kept().await
-            && let Err(error) = self.save(file, &turn, occasion).await
+            && let Err(error) = save.await
             && !is_stranger
             && !file.is_kept().await
         {

@@ -3,6 +3,7 @@
 pub(crate) mod listing;
 pub(crate) mod nameless;
 pub(crate) mod respelling;
+pub(crate) mod staged;
 
 use bytes::Bytes;
 use hawser_model::{Attrs, Body, Content, Kind, Name, Seen};
@@ -244,7 +245,8 @@ impl FileSystem {
         self.outwait_release_of(&at).await;
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
         let remover = self.announce_removal(editor, &at, self.address(caller, &at)).await;
-        self.call_for(caller.into(), Call::Unlink(at, remover)).await?.map(drop).map_err(Cause::errno)
+        let call = self.call_for(caller.into(), Call::Unlink(at.clone(), remover));
+        self.removing(&at, call).await?.map(drop).map_err(Cause::errno)
     }
 
     pub(crate) fn version_at(&self, at: &At) -> Option<Seen> {
@@ -310,6 +312,10 @@ impl FileSystem {
             && self.has_just_closed(caller, &to);
         let (from, to) = if is_reversed { (to, from) } else { (from, to) };
         self.outwait_release_of(&from).await;
+        self.bring_bytes_along(&from, &to).await?;
+        if mode == RenameMode::Exchange {
+            self.bring_bytes_along(&to, &from).await?;
+        }
         let moving = self.0.site.view().lookup(from.dir, &from.name);
         let attrs_bytes = moving.map_or(0, |item| item.attrs.xattr_bytes());
         self.0.site.admit_change(caller.uid, attrs_bytes).map_err(Cause::errno)?;
@@ -346,8 +352,9 @@ impl FileSystem {
         let just_closed = self.has_just_closed(caller, &from);
         let replacers = editor.map(|editor| self.replacers(editor, target_name, present)).unwrap_or_default();
         let (source, vacated) = (self.item_at(&from), from.clone());
+        let call = Call::Rename { from, to: to.clone(), mode, basis, remover, just_closed };
         let moved = self
-            .call_checked(caller.into(), Call::Rename { from, to, mode, basis, remover, just_closed }, found)
+            .removing(&to, self.call_checked(caller.into(), call, found))
             .await?
             .map_err(stale_if_changed)?;
         let Some((editor, moved)) = editor.zip(moved) else { return Ok(()) };

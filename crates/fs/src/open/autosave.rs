@@ -61,9 +61,10 @@ impl FileSystem {
         self.overlook_leftovers(file, now).await;
         let needs_saving = |state: &State| {
             let is_old = state.unsaved.as_ref().is_some_and(|unsaved| unsaved.due <= now);
-            is_old || state.progress.has_outlived_close(now) || state.progress.is_due_elsewhere(now)
+            (is_old || state.progress.has_outlived_close(now) || state.progress.is_due_elsewhere(now))
+                && !file.is_unlinked(&self.0.site, state)
         };
-        if file.is_unlinked(&self.0.site) || !needs_saving(&*file.state.lock().await) {
+        if !needs_saving(&*file.state.lock().await) {
             return;
         }
         let turn = self.turn_to_save(file).await;

@@ -4,9 +4,10 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use hawser_site::Family;
-use hawser_tree::Fate;
+use tokio::sync::MutexGuard;
 
 use crate::callers::inquiry::Inquiry;
+use crate::open::file::State;
 use crate::open::handles::Handle;
 use crate::open::save::{Occasion, Turn};
 use crate::{FileSystem, HandleId, Result};
@@ -15,9 +16,18 @@ use crate::{FileSystem, HandleId, Result};
 pub(crate) const DESCRIPTORS_KNOWN_WITHIN: Duration = Duration::from_secs(1);
 
 impl FileSystem {
-    /// `fsync`: saves the file, and lets other sites see it.
+    /// `fsync`: saves the file, and lets other sites see it unless another program is half-way through writing it.
     pub async fn sync(&self, handle: HandleId) -> Result<()> {
         let handle = self.0.handles.get(handle)?;
+        let state = handle.file.state.lock().await;
+        // In `job >file; sync file` the job's release may still be on its way.
+        let may_follow_last_close = !handle.has_part_in(&state)
+            && state.database.is_none()
+            && state.unfinished_writers().any(|writer| !state.progress.is_half_way(writer));
+        drop(state);
+        if may_follow_last_close {
+            handle.file.outwait_release().await;
+        }
         self.sync_in_turn(&handle, &self.turn_to_save(&handle.file).await).await
     }
 
@@ -28,14 +38,27 @@ impl FileSystem {
         if let Some(error) = state.abandoned.get(&handle.id) {
             return Err(*error);
         }
-        // Another program has emptied the file, and has yet to write it.
-        if state.is_emptied() && !state.progress.has_changed(handle.id) && state.database.is_none() {
-            drop(state);
-            return self.save_if_written(file, turn).await;
-        }
-        let stays_here = self.role_of(&state.item).stays_here;
+        state.check_whole(handle.id, Occasion::Sync)?;
         drop(state);
-        self.save(file, turn, if stays_here { Occasion::Close } else { Occasion::Sync }).await?;
+        let is_whole = self.syncs_for_all(handle, turn).await;
+        let mut state = file.state.lock().await;
+        if !is_whole && !handle.has_part_in(&state) {
+            drop(state);
+            return self.save_unless_refused(file, turn).await;
+        }
+        if !is_whole {
+            self.save_part(handle, state, turn, false).await?;
+            self.stop_holding(handle, file.state.lock().await, turn, false).await;
+            return Ok(());
+        }
+        let occasion = if self.role_of(&state.item).stays_here { Occasion::Close } else { Occasion::Sync };
+        let was_half = state.is_held_as_half();
+        self.note_word(handle, &mut state);
+        drop(state);
+        self.save(file, turn, occasion).await?;
+        if was_half {
+            self.resume(handle, turn, occasion).await?;
+        }
         // Its writes may have been saved before the loss, to a log that others have recovered and removed since.
         let database = file.state.lock().await.database;
         database.map_or(Ok(()), |database| self.check_locks_of(handle.writer(), Some(database)))
@@ -114,7 +137,7 @@ impl FileSystem {
         }
         let turn = self.turn_to_save(&handle.file).await;
         let mut state = handle.file.state.lock().await;
-        let is_whole = if handle.has_part_in(&state) { state.check_whole(Occasion::Close) } else { Ok(()) };
+        let is_whole = state.check_whole(handle.id, Occasion::Close);
         if let Some(error) = state.abandoned.get(&handle.id).copied().or(is_whole.err()) {
             if state.progress.has_changed(handle.id) {
                 state.note_refused_close(handle.id, error);
@@ -125,30 +148,52 @@ impl FileSystem {
         let is_output_to_come =
             state.is_emptied() && self.is_still_open_in_opener(handle).await != Some(false);
         let is_meant = self.means_close(handle, &mut state, closer).await;
-        if state.unsaved.as_ref().is_some_and(|unsaved| handle.may_have_staged(unsaved)) {
+        let has_staged = handle.has_staged(&state);
+        if has_staged {
             state.progress.note_close(Instant::now());
+        }
+        let saved = if is_output_to_come {
             drop(state);
-            let occasion = if is_output_to_come { Occasion::Unasked } else { Occasion::Close };
-            if let Err(error) = self.save(&handle.file, &turn, occasion).await {
-                handle.file.state.lock().await.note_refused_close(handle.id, error);
-                return Err(error);
+            if has_staged { self.save(&handle.file, &turn, Occasion::Unasked).await } else { Ok(()) }
+        } else {
+            self.save_part(handle, state, &turn, is_meant).await
+        };
+        match saved {
+            Err(error) if has_staged => handle.file.state.lock().await.note_refused_close(handle.id, error),
+            Ok(()) if is_meant => {
+                handle.file.state.lock().await.progress.note_meant_close(handle.id, Instant::now())
             }
-        } else if state.holders.contains(&handle.id)
-            && (state.progress.told.is_unasked || is_meant && state.progress.told.fate == Fate::SetAside)
-            && state.database.is_none()
-            && !is_output_to_come
-        {
+            _ => {}
+        }
+        saved
+    }
+
+    /// Saves what was written through `handle`. The file stays held.
+    async fn save_part(
+        &self,
+        handle: &Handle,
+        mut state: MutexGuard<'_, State>,
+        turn: &Turn<'_>,
+        is_meant: bool,
+    ) -> Result<()> {
+        let (has_staged, told) = (handle.has_staged(&state), state.progress.told);
+        let holds = state.holders.contains(&handle.id) && state.database.is_none();
+        let was_half = holds && state.is_held_as_half();
+        let is_news =
+            told.is_unasked || told.fate.is_half() && (is_meant || state.progress.is_half_way(handle.id));
+        self.note_word(handle, &mut state);
+        if has_staged {
+            drop(state);
+            self.save(&handle.file, turn, Occasion::Close).await?;
+        } else if holds && is_news {
             // The bytes are durable already, but only now are they a save.
             state.progress.closed_at = Some(Instant::now());
             drop(state);
-            self.show_instead(&handle.file, &turn, None, true).await?;
+            self.show_instead(&handle.file, turn, None, true).await?;
         } else {
             drop(state);
         }
-        if is_meant {
-            handle.file.state.lock().await.progress.note_meant_close(handle.id, Instant::now());
-        }
-        Ok(())
+        if was_half { self.resume(handle, turn, Occasion::Close).await } else { Ok(()) }
     }
 
     /// The kernel does not say whether a close is the last, and `/proc` does not tell every node.

@@ -13,6 +13,7 @@ use tokio::sync::{Mutex, RwLock, watch};
 use crate::editors::Editor;
 use crate::file_system::now;
 use crate::locks::lost::{Maker, Program};
+use crate::names::staged::Removal;
 use crate::open::appends::HalfAppended;
 use crate::open::held_save::HeldSave;
 use crate::open::overlaps::Overwritten;
@@ -58,7 +59,7 @@ pub(crate) struct OpenFile {
     pub awaiting_gap: RwLock<()>,
     /// This node keeps other nodes' saves out until an append has ended. It changes only with the turn.
     pub keeps_right_of_way: AtomicBool,
-    unlinked: AtomicBool,
+    pub removal: Removal,
     table: OpenFiles,
 }
 
@@ -144,6 +145,8 @@ pub(crate) struct Unsaved {
     pub refused: Option<Errno>,
     /// Some are pages of a mapping.
     pub is_mapped: bool,
+    /// Some bytes were written while the file had a name, for all that this node knows.
+    pub may_precede_removal: bool,
 }
 
 impl Unsaved {
@@ -164,6 +167,7 @@ impl Unsaved {
             programs: HashSet::new(),
             refused: None,
             is_mapped: false,
+            may_precede_removal: false,
         }
     }
 }
@@ -226,7 +230,7 @@ impl OpenFile {
             half_appended: None.into(),
             awaiting_gap: RwLock::new(()),
             keeps_right_of_way: false.into(),
-            unlinked: false.into(),
+            removal: Removal::default(),
             table,
         }
     }
@@ -283,16 +287,6 @@ impl OpenFile {
     pub async fn is_kept(&self) -> bool {
         self.state.lock().await.kept_under.is_some()
     }
-
-    /// Whether it is known to have been unlinked at this site, so that saves have nowhere to go.
-    pub fn is_unlinked(&self, site: &Site) -> bool {
-        // A stale editor that deletes a file and makes it anew brings it back, as a conflict copy.
-        self.unlinked.load(Ordering::Relaxed) && site.view().tree().kept_as(self.ino).is_none()
-    }
-
-    pub fn mark_unlinked(&self) {
-        self.unlinked.store(true, Ordering::Relaxed);
-    }
 }
 
 impl Drop for OpenFile {
@@ -345,7 +339,10 @@ impl State {
                 self._pin = pin;
             }
             self.has_other_access |= !item.attrs.same_access(&self.item.attrs);
-            let has_just_replaced = !self.item.is_copy && item.seen.object != self.item.seen.object;
+            // This node's own rewrite has lost its name if the site has set it aside.
+            let has_just_replaced = !self.item.is_copy
+                && item.seen.object != self.item.seen.object
+                && rows.tree().interrupted_on(self.item.ino) != Some(site.node());
             self.has_replaced_copy = item.is_copy && (self.has_replaced_copy || has_just_replaced);
             // Equal files under one name show as one, under the least number. They may part again,
             // and the handles must then be left with their own.

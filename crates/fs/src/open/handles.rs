@@ -167,8 +167,11 @@ impl Handle {
 
     /// Whether any of the changes since the file was last whole may be its own.
     pub fn has_part_in(&self, state: &State) -> bool {
-        state.progress.has_changed(self.id)
-            || state.unsaved.as_ref().is_some_and(|it| self.may_have_staged(it))
+        state.progress.has_changed(self.id) || self.has_staged(state)
+    }
+
+    pub fn has_staged(&self, state: &State) -> bool {
+        state.unsaved.as_ref().is_some_and(|it| self.may_have_staged(it))
     }
 
     pub fn can_read(&self) -> bool {

@@ -7,6 +7,7 @@ pub(crate) mod autosave;
 pub(crate) mod closing;
 pub(crate) mod duplicates;
 pub(crate) mod file;
+pub(crate) mod finishing;
 pub(crate) mod handles;
 mod held_save;
 pub(crate) mod opening;

@@ -130,7 +130,7 @@ impl FileSystem {
         let handle = self.add_handle(caller, process, &file, &state, access, way);
         *handle.claim.lock() = claim;
         if access.truncate {
-            for emptier in originals.iter().chain([&handle]) {
+            for emptier in [&handle].into_iter().chain(&originals) {
                 self.stage(emptier, &mut state, &Edit::Truncate(0)).expect("a truncation needs no room");
             }
         }

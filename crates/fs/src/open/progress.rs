@@ -85,13 +85,45 @@ struct Writer {
     saves_by_closing: bool,
     /// The handle that has emptied the file since this one's last write.
     wiped_out_by: Option<HandleId>,
+    /// The first write of its open was at the start of the file, which has not been whole since.
+    began_at_top: bool,
+    /// Its last write was a page of a mapping, which may be any handle's.
+    wrote_back: bool,
+    word: Word,
+}
+
+/// What a program has said of a handle's writes since the last of them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Word {
+    HalfWay,
+    /// It has asked for their save, and may yet write more.
+    Saved,
+    /// It has also given up a lock.
+    Unlocked,
 }
 
 impl Writer {
     fn new(began: Instant) -> Self {
         let (change, began_afresh, refused, closing, overwritten_to, saves_by_closing, wiped_out_by) =
             Default::default();
-        Self { began, change, began_afresh, refused, closing, overwritten_to, saves_by_closing, wiped_out_by }
+        Self {
+            began,
+            change,
+            began_afresh,
+            refused,
+            closing,
+            overwritten_to,
+            saves_by_closing,
+            wiped_out_by,
+            began_at_top: false,
+            wrote_back: false,
+            word: Word::Saved,
+        }
+    }
+
+    /// Whether it seems to be writing all of the file, and not only some records in it.
+    fn writes_all(&self) -> bool {
+        self.began_afresh || self.began_at_top
     }
 }
 
@@ -121,12 +153,61 @@ impl Progress {
         let now = Instant::now();
         let writer = self.writers.entry(writer).or_insert(Writer::new(now));
         (writer.change, writer.wiped_out_by) = (change.max(writer.change), None);
+        (writer.word, writer.wrote_back) = (Word::HalfWay, false);
         writer.closing = match writer.closing {
             Closing::Unknown | Closing::Awaited if is_by_opener => Closing::Awaited,
             Closing::Unknown | Closing::Awaited => Closing::Unknown,
             _ => Closing::Never,
         };
         self.kept_since.get_or_insert(now);
+    }
+
+    pub fn note_write_back(&mut self, writer: HandleId) {
+        self.writers.entry(writer).and_modify(|writer| writer.wrote_back = true);
+    }
+
+    pub fn note_start_at_top(&mut self, writer: HandleId) {
+        self.writers.entry(writer).and_modify(|writer| writer.began_at_top = true);
+    }
+
+    /// The writers that may have left half of something. An append is whole by itself.
+    pub fn unfinished(&self) -> impl Iterator<Item = HandleId> {
+        let writers = self.writers.iter();
+        writers.filter(|(_, it)| it.change >= Change::Grown && it.wiped_out_by.is_none()).map(|(id, _)| *id)
+    }
+
+    /// Whether what is said through `handle` also holds for the writes of `other`. Programs that each change their own records
+    /// might never all be between two changes, so they speak for one another.
+    pub fn speaks_for(&self, handle: HandleId, could_be_mapped: bool, other: HandleId) -> bool {
+        let has_offsets = self.writers.get(&handle).is_some_and(|own| own.change >= Change::Grown);
+        let is_shared = |it: &Writer| could_be_mapped && it.wrote_back || has_offsets && !it.writes_all();
+        handle == other
+            || self.refusal(other, false).is_none() && self.writers.get(&other).is_some_and(is_shared)
+    }
+
+    pub fn is_half_way(&self, writer: HandleId) -> bool {
+        self.writers.get(&writer).is_some_and(|writer| writer.word == Word::HalfWay)
+    }
+
+    pub fn set_half_way(&mut self, writer: HandleId, is_half_way: bool) {
+        let word = if is_half_way { Word::HalfWay } else { Word::Saved };
+        if self.is_half_way(writer) != is_half_way {
+            self.writers.entry(writer).and_modify(|writer| writer.word = word);
+        }
+    }
+
+    /// All that `writer` has written is saved, and it has given up a lock.
+    pub fn note_unlock(&mut self, writer: HandleId) {
+        self.writers.entry(writer).or_insert(Writer::new(Instant::now())).word = Word::Unlocked;
+    }
+
+    pub fn unlocked(&self) -> Vec<HandleId> {
+        self.writers.iter().filter(|(_, writer)| writer.word == Word::Unlocked).map(|(id, _)| *id).collect()
+    }
+
+    /// Whether `writer` has set out to replace all that the file had.
+    pub fn is_rewriting(&self, writer: HandleId) -> bool {
+        self.writers.get(&writer).is_some_and(|it| it.change == Change::Rewritten && it.writes_all())
     }
 
     /// Follows how much of the file `writer` has written over.
@@ -157,9 +238,7 @@ impl Progress {
     /// `writer` has emptied or created the file.
     pub fn note_fresh_start(&mut self, writer: HandleId) {
         for (id, other) in &mut self.writers {
-            // One that has emptied the file itself is not idle. It may be the output that `>/dev/stderr` has opened again.
-            let is_wiped_out = *id != writer && !other.began_afresh;
-            (other.refused, other.wiped_out_by) = (None, is_wiped_out.then_some(writer));
+            (other.refused, other.wiped_out_by) = (None, (*id != writer).then_some(writer));
         }
         self.writers.entry(writer).and_modify(|writer| writer.began_afresh = true);
     }
@@ -187,14 +266,16 @@ impl Progress {
         }
     }
 
-    /// Why the file must not be called whole: a write was refused to the program that is rewriting it.
+    /// Why `writer` must not call the file whole: it is rewriting it, and was refused a write.
     /// One that only patches, and then calls `fsync`, has asked for the rest all the same.
-    pub fn refusal(&self, is_sync: bool) -> Option<Errno> {
-        let mut writers = self.writers.values().filter(|writer| writer.change != Change::Nothing);
-        // Their writes cannot be told apart, and another's must not be lost.
-        let (Some(only), None) = (writers.next(), writers.next()) else { return None };
-        let is_broken_off = only.change == Change::Rewritten && (only.began_afresh || !is_sync);
-        only.refused.filter(|_| is_broken_off).map(|(_, error)| error)
+    pub fn refusal(&self, writer: HandleId, is_sync: bool) -> Option<Errno> {
+        let own = self.writers.get(&writer)?;
+        // Its records cannot be told from other programs', which must not be lost.
+        let is_alone = || self.writers.keys().all(|other| *other == writer || !self.has_changed(*other));
+        let is_broken_off = own.change == Change::Rewritten
+            && (own.began_afresh || !is_sync)
+            && (own.writes_all() || is_alone());
+        own.refused.filter(|_| is_broken_off).map(|(_, error)| error)
     }
 
     pub fn has_changed(&self, writer: HandleId) -> bool {
@@ -262,7 +343,9 @@ impl Progress {
     /// `writer` has let go of what it has saved. Forgets and returns those whose writes it has left nothing of.
     pub fn note_finished(&mut self, writer: HandleId) -> Vec<HandleId> {
         self.includes_save |= self.has_changed(writer);
-        self.writers.extract_if(|_, other| other.wiped_out_by == Some(writer)).map(|(id, _)| id).collect()
+        // One that has emptied the file itself is not idle. It may be the output that `>/dev/stderr` has opened again.
+        let is_idle = |other: &Writer| other.wiped_out_by == Some(writer) && !other.began_afresh;
+        self.writers.extract_if(|_, other| is_idle(other)).map(|(id, _)| id).collect()
     }
 
     /// Returns whether it had written.

@@ -3,6 +3,7 @@
 //! They stay staged while a program can still ask again. A document's writes are then thrown away: when its
 //! last writer has closed it, or gives up its lock. That leaves the last saved version, and the program is told.
 //! The same becomes of a rewrite once one of its writes has been refused, though the rest would fit.
+//! If other handles' writes are mixed with it by then, all of it is set aside as a conflict copy.
 //!
 //! Other writes have been built on by then, so that taking them back would give wrong answers: a log's
 //! commits are in its database's index, and a mapping's pages are in the memory of every program that shares it.
@@ -26,12 +27,11 @@ impl State {
         self.database.is_some() || self.unsaved.as_ref().is_some_and(|unsaved| unsaved.is_mapped)
     }
 
-    /// Fails if a save now would pass off as whole a rewrite that lacks a refused write.
-    pub fn check_whole(&self, occasion: Occasion) -> Result<()> {
+    /// Fails if a save for `handle` would pass off as whole a rewrite that lacks a refused write.
+    pub fn check_whole(&self, handle: HandleId, occasion: Occasion) -> Result<()> {
         let is_pending = self.unsaved.is_some() || !self.holders.is_empty();
-        let is_asked = matches!(occasion, Occasion::Sync | Occasion::Close);
-        let refusal = self.progress.refusal(occasion == Occasion::Sync);
-        refusal.filter(|_| is_pending && is_asked && !self.is_built_on()).map_or(Ok(()), Err)
+        let refusal = self.progress.refusal(handle, occasion == Occasion::Sync);
+        refusal.filter(|_| is_pending && !self.is_built_on()).map_or(Ok(()), Err)
     }
 
     /// A program has been told that its save failed. If that was its last close, nothing may now make the save.
@@ -83,11 +83,60 @@ impl FileSystem {
         }
     }
 
+    /// Like [`Self::save_if_written`], but for writes whose program may have been told at its last close that they are lost.
+    pub(crate) async fn save_unless_refused(&self, file: &OpenFile, turn: &Turn<'_>) -> Result<()> {
+        let state = file.state.lock().await;
+        if let Some((_, error)) = state.refused_close
+            && self.may_have_refused_last_close(&state).await
+        {
+            return Err(error);
+        }
+        drop(state);
+        self.save_if_written(file, turn).await
+    }
+
+    /// `handle` is being released. If it leaves half a rewrite that others have written into, it becomes the only
+    /// holder of all that, so that nobody else's close can finish it. Returns whether it has.
+    pub(crate) async fn take_over_broken_rewrite(&self, handle: &Handle, turn: &Turn<'_>) -> bool {
+        let (file, id) = (&handle.file, handle.id);
+        let mut state = file.state.lock().await;
+        let failure = state.abandoned.get(&id).copied().or(state.refusal_of(id));
+        let Some(error) = failure.or(state.check_whole(id, Occasion::Close).err()) else { return false };
+        if state.is_built_on()
+            || !state.progress.is_rewriting(id)
+            || state.unfinished_writers().all(|it| it != id)
+        {
+            return false;
+        }
+        if state.unsaved.as_ref().is_some_and(|it| it.writers.contains_key(&id) && it.writers.len() > 1) {
+            drop(state);
+            let saved = self.save_if_written(file, turn).await;
+            state = file.state.lock().await;
+            if let Err(error) = saved {
+                self.discard_writes(file, &mut state, error);
+            }
+        }
+        if !state.holders.contains(&id) || state.holders == [id] {
+            return false;
+        }
+        // Their offsets are not those of the version that gets the name back.
+        let others = Vec::from_iter(state.unfinished_writers().filter(|other| *other != id));
+        state.abandoned.extend(others.into_iter().map(|other| (other, error)));
+        for other in std::mem::replace(&mut state.holders, vec![id]) {
+            if other != id && state.unsaved.as_ref().is_none_or(|it| !it.writers.contains_key(&other)) {
+                state.progress.forget(other);
+            }
+        }
+        true
+    }
+
     /// A search for room is for a program that waits, so this saves only once there is some.
     pub(crate) async fn try_kept_writes_again(&self, file: &OpenFile) {
         let turn = file.turn.lock().await;
         self.discard_unlocked_writes(file, &turn).await;
-        if file.is_unlinked(&self.0.site) || self.space().is_ok_and(|space| space.free_bytes > 0) {
+        if file.is_unlinked(&self.0.site, &*file.state.lock().await)
+            || self.space().is_ok_and(|space| space.free_bytes > 0)
+        {
             // If it is refused again, they are still kept.
             let _ = self.save_if_written(file, &turn).await;
         }
@@ -132,8 +181,9 @@ impl FileSystem {
 
     /// `handle` is being released. If it was the last to have a part in the unsaved writes, their save has failed.
     pub(crate) fn leave_unsaved_writes(&self, handle: &Handle, state: &mut State) {
+        let is_unlinked = handle.file.is_unlinked(&self.0.site, state);
         let Some(unsaved) = &mut state.unsaved else { return };
-        if unsaved.writers.remove(&handle.id).is_none() || handle.file.is_unlinked(&self.0.site) {
+        if unsaved.writers.remove(&handle.id).is_none() || is_unlinked {
             return;
         }
         if unsaved.is_mapped {

@@ -70,9 +70,12 @@ impl FileSystem {
         if occasion == Occasion::Unasked && file.state.lock().await.unsaved.is_none() {
             return self.show_instead(file, turn, None, false).await;
         }
-        file.state.lock().await.check_whole(occasion)?;
         self.release_finished_save(file, turn).await;
         let saved = self.save_despite_other_nodes(file, occasion).await;
+        if saved.is_err() {
+            let State { unsaved, progress, .. } = &mut *file.state.lock().await;
+            unsaved.iter().flat_map(|it| it.writers.keys()).for_each(|id| progress.set_half_way(*id, true));
+        }
         self.keep_if_refused(file, turn, saved).await;
         saved
     }
@@ -105,7 +108,8 @@ impl FileSystem {
     async fn try_save(&self, file: &OpenFile, occasion: Occasion, has_right_of_way: bool) -> Result<Attempt> {
         let site = &self.0.site;
         let mut state = file.state.lock().await;
-        if file.is_unlinked(site) && occasion != Occasion::StageFull {
+        let is_unlinked = async || file.is_unlinked(site, &*file.state.lock().await);
+        if file.is_unlinked(site, &state) && occasion != Occasion::StageFull {
             return Ok(Attempt::Done);
         }
         let rows = site.view();
@@ -120,7 +124,8 @@ impl FileSystem {
         let spared = if self.covers_later_save(&state).await? { Spared::Copy } else { spared };
         let has_gained = matches!(spared, Spared::Tail(_)) || state.size() != size;
         let is_whole = occasion != Occasion::StageFull && spared == Spared::Nothing;
-        let own_side = if is_whole { self.own_side(&state) } else { None };
+        let own_side =
+            if is_whole && !file.outlives_removal(site, &state) { self.own_side(&state) } else { None };
         // A save that no program has asked for does not pass the name from one side to another.
         let own_side = own_side.filter(|own| occasion != Occasion::Unasked || own.has_name());
         let Some(unsaved) = &mut state.unsaved else {
@@ -155,7 +160,7 @@ impl FileSystem {
         let built = match self.build(uid, base, tail, stage).await {
             Err(Unbuilt::BaseIsGone) => {
                 let has_moved_on = file.state.lock().await.has_moved_on(site, base).await;
-                if has_moved_on || file.is_unlinked(site) && occasion != Occasion::StageFull {
+                if has_moved_on || is_unlinked().await && occasion != Occasion::StageFull {
                     return Ok(Attempt::Overtaken);
                 }
                 site.content().note_loss(base.into());
@@ -174,7 +179,9 @@ impl FileSystem {
         let securing_since = Instant::now();
         let cargo = site.cargo(content);
         let apart = extended.as_ref().or(built.as_ref()).filter(|_| cargo.is_none());
-        if let Some(built) = apart.filter(|_| !file.is_unlinked(site)) {
+        if let Some(built) = apart
+            && !is_unlinked().await
+        {
             let secured = match is_last {
                 true => site.secure_all(&[content], Purpose::Last).await,
                 false => site.secure_for(uid, built).await,
@@ -189,11 +196,11 @@ impl FileSystem {
         if built_on != state.base() {
             return Ok(Attempt::Overtaken);
         }
-        let saved = match file.is_unlinked(site) {
+        let saved = match file.is_unlinked(site, &state) {
             true => Err(CallError::Unlinked),
             false => self
                 .submit(
-                    file.ino,
+                    file,
                     &mut state,
                     (content, cargo.unwrap_or_default()),
                     spared,
@@ -207,7 +214,10 @@ impl FileSystem {
             Ok(item) => item,
             Err(CallError::Changed) => return Ok(Attempt::Overtaken),
             Err(CallError::Unlinked) => {
-                file.mark_unlinked();
+                file.mark_unlinked(state.item.ino);
+                if file.outlives_removal(site, &state) {
+                    return Ok(Attempt::Overtaken);
+                }
                 None
             }
             Err(error) => return Err(error.errno()),
@@ -225,10 +235,10 @@ impl FileSystem {
             if !has_gained {
                 self.0.change_times.lock().note_save(file.ino, item.ctime, ctime);
             }
-            self.finish_save(&mut state, item, occasion);
+            self.finish_save(file, &mut state, item, occasion);
         }
         drop(state);
-        if apart.is_some() && !file.is_unlinked(site) && securing_since.elapsed() > SURELY_KEPT_FOR {
+        if apart.is_some() && securing_since.elapsed() > SURELY_KEPT_FOR && !is_unlinked().await {
             // The save has taken effect, so it is too late to refuse it.
             let purpose = if is_last { Purpose::Last } else { Purpose::Save };
             let secure = async || site.secure_all(&[content], purpose).await;
@@ -280,7 +290,7 @@ impl FileSystem {
     /// The outer error says that the writes were made under a lock that is lost.
     async fn submit(
         &self,
-        file: Ino,
+        file: &OpenFile,
         state: &mut State,
         (content, cargo): (Content, Cargo),
         spared: Spared,
@@ -329,7 +339,7 @@ impl FileSystem {
             built_on: Some(state.base()),
             manner,
             overwrites,
-            keeps_present: spared == Spared::Copy,
+            keeps_present: spared == Spared::Copy || file.outlives_removal(&self.0.site, state),
             basis: unsaved.basis.or(Some(seen.into())),
             refills: writers().find_map(|handle| handle.read_before).filter(|_| state.base().size == 0),
             is_blind: blind.is_some() || writers().count() < unsaved.writers.len(),
@@ -341,10 +351,11 @@ impl FileSystem {
             claim: role.claims && content.size > 0,
             riders,
             in_place_of: None,
+            synced_by: (occasion == Occasion::Sync).then(|| self.0.site.node()),
         };
         let save = if let Some(own) = own_side { own.redirect(save) } else { save };
         let (call, began) = (Call::Save(save.clone()), Instant::now());
-        let is_stopped = || self.has_unlocked_writes(file, state);
+        let is_stopped = || self.has_unlocked_writes(file.ino, state);
         let saved = match self.call_unless(is_stopped, unsaved.uid, call, cargo.clone()).await? {
             // Nothing has been changed, and the fault may be a rider's.
             Err(_) if !save.riders.is_empty() => {
@@ -424,7 +435,7 @@ impl FileSystem {
         hawser_site::blocking(move || build(&store)).await.map_err(Cause::errno)
     }
 
-    fn finish_save(&self, state: &mut State, item: Item, occasion: Occasion) {
+    fn finish_save(&self, file: &OpenFile, state: &mut State, item: Item, occasion: Occasion) {
         let (site, seen, number) = (&self.0.site, item.seen, state.item.ino);
         let (was_empty, body) = (state.base().size == 0, item.body.clone());
         let Unsaved { writers, by_real_name, uid, .. } =
@@ -435,6 +446,7 @@ impl FileSystem {
         }
         // The site had dropped it with this node, and a rename will find it under its new number.
         if state.item.ino != number {
+            self.0.files.note_number(file.ino, state.item.ino);
             self.0.writers.lock().closed(state.item.ino, site.stopwatch());
         }
         if occasion == Occasion::Sync {
@@ -461,10 +473,12 @@ impl FileSystem {
 
     /// Takes a released handle out of the file's affairs.
     pub(crate) async fn let_go(&self, handle: &Handle, turn: &Turn<'_>) {
+        let is_shared_half = self.take_over_broken_rewrite(handle, turn).await;
         let (site, mut state) = (&self.0.site, handle.file.state.lock().await);
-        let was_refused = state.refusal_of(handle.id).is_some();
+        let was_refused =
+            state.refusal_of(handle.id).is_some() || state.check_whole(handle.id, Occasion::Close).is_err();
         self.leave_unsaved_writes(handle, &mut state);
-        if state.unsaved.is_none() || handle.file.is_unlinked(site) {
+        if state.unsaved.is_none() || handle.file.is_unlinked(site, &state) {
             drop(state);
             self.stop_keeping(&handle.file).await;
             state = handle.file.state.lock().await;
@@ -475,7 +489,7 @@ impl FileSystem {
             state.progress.began_afresh(handle.id) && state.progress.change() == Change::Rewritten;
         let is_broken_off = has_failed
             && (state.progress.told.fate == Fate::SetAside || has_emptied && state.database.is_none());
-        self.stop_holding(handle, state, turn, is_broken_off).await;
+        self.stop_holding(handle, state, turn, is_broken_off || is_shared_half).await;
     }
 
     /// What `handle` has written is as finished as it will be.
@@ -502,7 +516,8 @@ impl FileSystem {
         state.progress.includes_save &= !was_last;
         state.holders.retain(|holder| *holder != handle.id);
         let is_finished = state.progress.forget(handle.id)
-            && state.progress.change() != Change::Grown
+            && !is_broken_off
+            && state.progress.change() < Change::Grown
             && state.item.attrs.xattrs.contains_key(UNFINISHED_XATTR);
         drop(state);
         if is_finished {
@@ -520,6 +535,7 @@ impl FileSystem {
     pub(crate) async fn let_other_sites_see(&self, file: &OpenFile, _: &Turn<'_>) {
         let mut state = file.state.lock().await;
         (state.progress.kept_since, state.progress.closed_at) = (None, None);
+        state.progress.includes_save = false;
         let (uid, ino, holders) = (state.item.attrs.uid, state.item.ino, std::mem::take(&mut state.holders));
         drop(state);
         if !holders.is_empty() {
@@ -555,16 +571,18 @@ pub(crate) fn right_of_way(file: Ino) -> Lock {
 
 fn writing(state: &mut State, role: Role, is_asked: bool) -> Writing {
     state.database = role.database.or(state.database);
-    let is_not_the_end = !is_asked || state.progress.outlives_closes;
+    let is_not_the_end = !is_asked
+        || state.progress.outlives_closes
+        || state.unfinished_writers().any(|writer| state.progress.is_half_way(writer));
     let fate = match role.companion {
         Some(_) if role.is_disposable || state.size() == 0 => Fate::Dropped,
         // A database can recover from any state of its files, so none is half of a rewrite.
         _ if state.database.is_some() => Fate::Kept,
         _ if state.progress.change() == Change::Rewritten && is_not_the_end => Fate::SetAside,
-        _ if state.progress.change() == Change::Grown && !is_asked => Fate::Unfinished,
+        _ if state.progress.change() == Change::Grown && is_not_the_end => Fate::Unfinished,
         _ => Fate::Sealed,
     };
     let is_finished = is_asked && fate == Fate::Sealed && state.progress.is_closed_by_all();
-    let includes_save = state.progress.includes_save && fate == Fate::SetAside;
+    let includes_save = state.progress.includes_save && fate.is_half();
     Writing { is_unasked: !is_asked, includes_save, is_finished, fate }
 }

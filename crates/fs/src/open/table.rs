@@ -19,6 +19,8 @@ pub(crate) struct OpenFiles(Arc<Mutex<Table>>);
 
 struct Table {
     open: HashMap<Ino, Weak<OpenFile>>,
+    /// The open files that saves have brought back, by their new numbers.
+    renumbered: HashMap<Ino, Ino>,
     cached: Recent<Ino, Cached>,
 }
 
@@ -33,7 +35,8 @@ pub(crate) struct Cached {
 
 impl OpenFiles {
     pub fn new() -> Self {
-        Self(Arc::new(Mutex::new(Table { open: HashMap::new(), cached: Recent::new(REMEMBERED_CACHES) })))
+        let (open, renumbered) = Default::default();
+        Self(Arc::new(Mutex::new(Table { open, renumbered, cached: Recent::new(REMEMBERED_CACHES) })))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -46,6 +49,18 @@ impl OpenFiles {
 
     pub fn get(&self, ino: Ino) -> Option<Arc<OpenFile>> {
         self.0.lock().open.get(&ino)?.upgrade()
+    }
+
+    /// The files whose saves go to `number`.
+    pub fn saved_as(&self, number: Ino) -> Vec<Arc<OpenFile>> {
+        let opened_as = self.0.lock().renumbered.get(&number).copied();
+        [number].into_iter().chain(opened_as).filter_map(|ino| self.get(ino)).collect()
+    }
+
+    pub fn note_number(&self, file: Ino, number: Ino) {
+        let renumbered = &mut self.0.lock().renumbered;
+        renumbered.retain(|_, opened_as| *opened_as != file);
+        renumbered.insert(number, file);
     }
 
     /// `item` is the regular file as it was at `position`. The caller must catch it up.
@@ -65,6 +80,7 @@ impl OpenFiles {
         let mut table = self.0.lock();
         if table.open.get(&ino).is_some_and(|file| file.strong_count() == 0) {
             table.open.remove(&ino);
+            table.renumbered.retain(|_, opened_as| *opened_as != ino);
             if let Some(cached) = cached {
                 table.cached.insert(ino, cached);
             }

@@ -170,6 +170,12 @@ impl FileSystem {
         });
         let (now, change) = (now(), Change::by(edit, state.size()));
         let (changed, base) = (edit.range(state.size()), state.base());
+        // A store may have been made long before its page is written back.
+        let may_precede_removal = state.unsaved.as_ref().is_some_and(|it| it.may_precede_removal)
+            || source == Source::Mapping
+            || matches!(edit, Edit::Write { .. } | Edit::Append(_))
+                && !changed.is_empty()
+                && handle.file.is_linked(&self.0.site, state);
         let apply = |stage: &mut Stage| match (source, edit) {
             (Source::Mapping, Edit::Write { offset, data }) => {
                 state.pages.trusted(changed.clone()).into_iter().try_for_each(|part| {
@@ -220,11 +226,13 @@ impl FileSystem {
         unsaved.overwrites |= Change::by(edit, base.size) == Change::Rewritten;
         unsaved.by_real_name |= handle.by_real_name;
         unsaved.is_mapped |= source == Source::Mapping;
+        unsaved.may_precede_removal = may_precede_removal;
         unsaved.programs.insert(handle.writer());
         if source == Source::Mapping {
             unsaved.programs.extend(self.mappers_of(&handle.file).iter().map(|mapper| mapper.opener()));
         }
-        if !handle.has_written.swap(true, Ordering::Relaxed) {
+        let is_first = !handle.has_written.swap(true, Ordering::Relaxed);
+        if is_first {
             self.0.writers.lock().began(handle.file.ino);
         }
         // A process that only appends has not seen what is before its own lines.
@@ -232,6 +240,11 @@ impl FileSystem {
         let is_by_opener = source != Source::Mapping && handle.writer().id == handle.opener().id;
         state.progress.note(handle.id, change, is_by_opener);
         state.progress.note_extent(handle.id, edit, is_by_opener);
+        if source == Source::Mapping {
+            state.progress.note_write_back(handle.id);
+        } else if is_first && changed.start == 0 {
+            state.progress.note_start_at_top(handle.id);
+        }
         unsaved.writers.insert(handle.id, handle.editor().filter(|_| !blind));
         state.refused_close.take_if(|_| source != Source::Mapping);
         if empties {

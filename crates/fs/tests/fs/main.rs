@@ -2,6 +2,7 @@
 
 mod attributes;
 mod files;
+mod finishing;
 mod listing;
 mod lost_locks;
 mod mappings;

@@ -155,6 +155,7 @@ pub struct Save {
     /// How much of those it changes or cuts.
     pub overwrites: Overwrites,
     /// The file's present version stays, as a conflict copy: a change that came before it is only now being saved.
+    /// If what came later has unlinked the file, the save makes a new one in its place.
     pub keeps_present: bool,
     /// See [`Call`]. Failing any other, it is the handle's version.
     pub basis: Option<Basis>,
@@ -164,7 +165,7 @@ pub struct Save {
     /// Its program has never read or saved a file under this name.
     pub is_blind: bool,
     /// `Some` for a close, which may not be the last: other sites do not see it until this node
-    /// lets go. `None` for an `fsync` or a truncation by name, which ends every hold.
+    /// lets go. `None` for an `fsync` or a truncation by name, which ends every hold, but see `synced_by`.
     pub held_by: Option<NodeId>,
     /// It was opened by its real name, and takes that back if it has become a conflict copy since.
     pub reclaim: bool,
@@ -184,6 +185,9 @@ pub struct Save {
     /// a new number. So its handles, which have seen the bytes in it, are left with a file that has been replaced.
     #[serde(with = "Added::<4851>")]
     pub in_place_of: Option<Ino>,
+    /// The node whose `fsync` this is. The file stays held for any other that is half-way through writing it.
+    #[serde(with = "Added::<5231>")]
+    pub synced_by: Option<NodeId>,
 }
 
 impl Save {
@@ -208,7 +212,13 @@ impl Save {
             claim: false,
             riders: Vec::new(),
             in_place_of: None,
+            synced_by: None,
         }
+    }
+
+    /// The node whose programs wrote it, if it comes from a mount.
+    pub(crate) fn node(&self) -> Option<NodeId> {
+        self.held_by.or(self.synced_by)
     }
 }
 
@@ -275,6 +285,13 @@ pub enum Fate {
     Dropped,
     /// It is a part of a database. It stays held, by [`NO_NODE`], until some node has cleared that up.
     Kept,
+}
+
+impl Fate {
+    /// Whether a program is half-way through writing the content.
+    pub fn is_half(self) -> bool {
+        matches!(self, Self::Unfinished | Self::SetAside)
+    }
 }
 
 /// A file has this attribute if it went to other sites while it was still growing, and has not been

@@ -9,13 +9,27 @@ use crate::shown::face::{DRAFT, Face, Kept};
 use crate::{Companion, DraftId, Fate, Ino, Item, NO_NODE, Tree, UNFINISHED_XATTR, View};
 
 impl View<'_> {
+    fn hold_on(&self, ino: Ino) -> Option<Hold> {
+        let mut slots = self.record(self.owner_of(ino)?).sketch?.slots.into_iter();
+        slots.find(|slot| slot.now.as_ref().is_some_and(|now| now.ino == ino))?.hold
+    }
+
+    /// Whether a file has been opened anew, and the site has none of what was written to it.
+    pub fn is_only_created(&self, ino: Ino) -> bool {
+        self.hold_on(ino).is_some_and(|hold| !hold.saved)
+    }
+
+    /// Whether a node other than `here` holds a file, and has not said that it is finished.
+    pub fn is_being_written_elsewhere(&self, ino: Ino, here: NodeId) -> bool {
+        let hold = self.hold_on(ino).filter(|hold| !hold.writing.is_finished);
+        hold.is_some_and(|hold| hold.holders.iter().any(|(by, _)| ![here, NO_NODE].contains(by)))
+    }
+
     /// Whether the database at `place` has a log or journal that a dead node has left, and none that a program has written since.
     /// Even a reader copies that in. These rows may be a backup, so the result must not take the name from its own future.
     pub(super) fn has_only_left_companions(&self, place: &Place) -> bool {
         let is_left = |file: &Item| {
-            let mut slots = self.record(file.seen.object).sketch.into_iter().flat_map(|sketch| sketch.slots);
-            let slot = slots.find(|slot| slot.now.as_ref().is_some_and(|now| now.ino == file.ino));
-            slot.and_then(|it| it.hold).is_some_and(|hold| hold.holders.iter().all(|(by, _)| *by == NO_NODE))
+            self.hold_on(file.ino).is_some_and(|hold| hold.holders.iter().all(|(by, _)| *by == NO_NODE))
         };
         let companions = [Companion::Journal, Companion::Wal].map(|kind| self.companion_of(place, kind));
         companions.iter().any(Option::is_some) && companions.iter().flatten().all(is_left)
@@ -38,8 +52,15 @@ impl Tree<'_> {
                 continue;
             }
             for slot in edit.slots() {
-                let Some(hold) = edit.end_hold(slot, |(holder, _)| holder == node) else { continue };
-                edit.leave_unfinished(slot, hold);
+                // No other node can finish what this one had begun.
+                let half = edit
+                    .slot(slot)
+                    .hold
+                    .take_if(|it| it.rewriters.contains(&node) && it.writing.fate.is_half());
+                let Some(hold) = half.or_else(|| edit.end_hold(slot, |(holder, _)| holder == node)) else {
+                    continue;
+                };
+                edit.leave_unfinished(slot, hold, node);
                 edit.urgent = true;
             }
             edit.finish(journal);
@@ -81,10 +102,12 @@ impl Edit<'_, '_> {
         let held: Vec<_> = held.filter(|(now, hold)| hold.holders.iter().any(|&by| ends(now, by))).collect();
         for (slot, face) in Vec::from_iter(held.iter().map(|(face, _)| (self.slot_of(face), face))) {
             self.keep_new(face.ino, false);
-            self.slot(slot).hold.iter_mut().for_each(Hold::call_saved);
-            if let Some(hold) = self.end_hold(slot, |by| ends(face, by)).filter(|_| is_broken_off) {
-                self.set_aside_rewrite(slot, hold, true);
+            self.slot(slot).hold.iter_mut().for_each(|hold| hold.call_saved(Fate::Sealed));
+            match self.slot(slot).hold.take_if(|_| is_broken_off) {
+                Some(hold) => self.set_aside_rewrite(slot, hold, None),
+                None => _ = self.end_hold(slot, |by| ends(face, by)),
             }
+            self.slot(slot).hold.iter_mut().for_each(Hold::forget_finished);
         }
     }
 
@@ -96,18 +119,22 @@ impl Edit<'_, '_> {
         })
     }
 
-    /// Deals with the content of a slot whose `hold` has just been broken off.
-    fn leave_unfinished(&mut self, slot: SlotRef, hold: Hold) {
+    /// Deals with the content of a slot whose `hold` has just been broken off with `node`.
+    fn leave_unfinished(&mut self, slot: SlotRef, hold: Hold, node: NodeId) {
         match hold.writing.fate {
             Fate::Sealed if hold.saved => {}
-            Fate::Unfinished => _ = self.face(slot).attrs.xattrs.insert(UNFINISHED_XATTR.into(), Vec::new()),
-            Fate::SetAside => self.set_aside_rewrite(slot, hold, false),
+            Fate::Unfinished => self.mark_unfinished(slot),
+            Fate::SetAside => self.set_aside_rewrite(slot, hold, Some(node)),
             Fate::Sealed | Fate::Dropped if !self.may_be_open_elsewhere(slot) => self.slot(slot).now = None,
             Fate::Sealed | Fate::Dropped | Fate::Kept => {
                 self.keep_name(slot);
                 self.slot(slot).hold_for_no_node(hold);
             }
         }
+    }
+
+    fn mark_unfinished(&mut self, slot: SlotRef) {
+        self.face(slot).attrs.xattrs.insert(UNFINISHED_XATTR.into(), Vec::new());
     }
 
     /// A database is about to give up its claim. No rival may come to its name while its log lies beside that.
@@ -126,9 +153,10 @@ impl Edit<'_, '_> {
             .is_some_and(|(kind, it)| kind != Companion::Journal && view.is_locked(it.ino))
     }
 
-    /// The copy keeps the inode number, unless its writer `has_closed` it: a handle that outlives its hold
+    /// The copy keeps the inode number if it may still be `open_on` a node: a handle that outlives its hold
     /// must never add its writes to the old bytes.
-    fn set_aside_rewrite(&mut self, slot: SlotRef, hold: Hold, has_closed: bool) {
+    fn set_aside_rewrite(&mut self, slot: SlotRef, hold: Hold, open_on: Option<NodeId>) {
+        let has_closed = open_on.is_none();
         self.slot(slot).hold = Some(hold.clone());
         let whole = self.slot(slot).public();
         // Its writer may still run, and open the folder up in the belief that the old bytes are gone.
@@ -138,11 +166,14 @@ impl Edit<'_, '_> {
         if let Some(closed) = hold.overwritten_close() {
             self.copy_last_close(slot, closed, whole.as_ref());
         }
-        if !has_closed {
+        if let Some(node) = open_on {
             let ino = self.face(slot).ino;
-            self.note_interrupted(ino, whole.as_ref());
+            self.note_interrupted(ino, node, whole.as_ref());
         }
-        let Some(mut whole) = whole else { return self.give_name_back(slot) };
+        let Some(mut whole) = whole else {
+            self.mark_unfinished(slot);
+            return self.give_name_back(slot);
+        };
         if whole.body == self.face(slot).body {
             return;
         }

@@ -88,6 +88,7 @@ impl Edit<'_, '_> {
                 // A journal that came back would undo the transaction that its removal had committed.
                 if self.were_to_be_replaced(&left) && Companion::of(&at.name).is_none() {
                     hold.writing.fate = Fate::SetAside;
+                    hold.rewriters.extend(held_by);
                 }
             }
             let slots = self.recall(&dir, &left);
@@ -160,7 +161,9 @@ impl Edit<'_, '_> {
             !moving.contains(&slot) || now.as_ref().is_some_and(|now| now.ino == vacancies[vacancy].face.ino)
         });
         // A rename is durable when it returns, and so then is the file that it names.
-        moving.iter().for_each(|slot| self.slot(*slot).hold.iter_mut().for_each(Hold::call_saved));
+        for slot in &moving {
+            self.slot(*slot).hold.iter_mut().for_each(|hold| hold.call_saved(Fate::Unfinished));
+        }
         let inode = self.inode(&moving);
         let replaced = if let Some(target) = target {
             // However old its file, an editor may not remove a version that it has not seen.

@@ -4,7 +4,7 @@
 //! program then finishes the save. That replaces the version which it had set out to replace, and keeps any other as a copy.
 //! So does the same user's next try, though all that its node remembers is the version that it had begun.
 
-use hawser_model::{Attrs, Body, ObjectId, Seen};
+use hawser_model::{Attrs, Body, NodeId, ObjectId, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::edit::{Edit, Inode};
@@ -12,7 +12,7 @@ use super::save::UNLINKED_SLOTS;
 use crate::shown::face::Face;
 use crate::storage::{Key, Table, load};
 use crate::view::Thing;
-use crate::{Ino, Save, View};
+use crate::{Ino, Overwrites, Save, View};
 
 #[derive(Serialize, Deserialize)]
 struct Interrupted {
@@ -20,6 +20,9 @@ struct Interrupted {
     ino: Ino,
     /// What got its name back, if the program had meant to replace that.
     replaced: Option<(ObjectId, Body, Attrs)>,
+    /// The node whose program was writing it.
+    #[serde(with = "hawser_model::Added::<5232>")]
+    node: Option<NodeId>,
 }
 
 /// A version that was begun and never logged.
@@ -32,6 +35,21 @@ struct Undone {
 }
 
 impl View<'_> {
+    fn interrupted(&self, ino: Ino) -> Option<Interrupted> {
+        load::<Interrupted>(self.rows, Table::Unlinked, key_of(ino)).filter(|it| it.ino == ino)
+    }
+
+    /// The node that was given up while it was rewriting the file `ino`, unless it has gone on with that since.
+    pub fn interrupted_on(&self, ino: Ino) -> Option<NodeId> {
+        self.interrupted(ino)?.node
+    }
+
+    /// Whether `save` only adds to a half that another node has left. That must not take the name by it.
+    pub(super) fn builds_on_anothers_half(&self, save: &Save) -> bool {
+        save.overwrites != Overwrites::All
+            && self.interrupted_on(save.ino).zip(save.node()).is_some_and(|(writer, saver)| writer != saver)
+    }
+
     /// Whether the user had `begun` to replace the version that has since been `restored`.
     pub(super) fn was_undone(&self, by: u32, begun: Seen, restored: Seen) -> bool {
         load(self.rows, Table::Unlinked, undone_key(begun)) == Some(Undone { begun, by, restored })
@@ -46,18 +64,18 @@ impl Edit<'_, '_> {
     }
 
     /// Notes that the file `ino` has lost its name with its node. `whole` is the version that it was to replace.
-    pub fn note_interrupted(&mut self, ino: Ino, whole: Option<&Face>) {
+    pub fn note_interrupted(&mut self, ino: Ino, node: NodeId, whole: Option<&Face>) {
         let replaced = whole.map(|face| (face.seen.object, face.body.clone(), face.attrs.clone()));
-        self.tree.txn.put(Table::Unlinked, key_of(ino), &Interrupted { ino, replaced });
+        self.tree.txn.put(Table::Unlinked, key_of(ino), &Interrupted { ino, replaced, node: Some(node) });
     }
 
     /// Gives `inode` its name again, if `save` goes on with such a rewrite, and says whether it has.
     /// What was durable of the rewrite is shown as the conflict copy `unfinished`.
     pub fn resume(&mut self, save: &Save, unfinished: Option<&Thing>, inode: &Inode) -> bool {
         let view = self.tree.view();
-        let interrupted = load::<Interrupted>(view.rows, Table::Unlinked, key_of(save.ino));
-        let Some(Interrupted { replaced, .. }) = interrupted.filter(|it| it.ino == save.ino && save.reclaim)
-        else {
+        let interrupted =
+            view.interrupted(save.ino).filter(|_| save.reclaim && !view.builds_on_anothers_half(save));
+        let Some(Interrupted { replaced, .. }) = interrupted else {
             return false;
         };
         let place = match unfinished {
@@ -65,8 +83,8 @@ impl Edit<'_, '_> {
             None => save.last_shown.as_ref().map(|last| (last.place.parent, &last.place.name)),
         };
         let holder = place.and_then(|(parent, name)| view.thing_named(&view.directory_of(parent)?, name));
-        self.tree.txn.delete(Table::Unlinked, key_of(save.ino));
         let Some(holder) = holder.filter(|it| !it.is_directory() && it.ino() != save.ino) else {
+            self.tree.txn.delete(Table::Unlinked, key_of(save.ino));
             return false;
         };
         let is_it = |(object, body, attrs): &_| {
@@ -76,7 +94,11 @@ impl Edit<'_, '_> {
                 .any(|face| (&face.seen.object, &face.body, &face.attrs) == (object, body, attrs))
         };
         let is_unchanged = replaced.as_ref().is_some_and(is_it);
-        // A conflict copy takes its name back from any other version as it always does.
+        // A conflict copy takes its name back from any other version as it always does, once a program saves it.
+        if !is_unchanged && unfinished.is_some() && save.writing.is_unasked {
+            return false;
+        }
+        self.tree.txn.delete(Table::Unlinked, key_of(save.ino));
         if !is_unchanged && (unfinished.is_some() || !self.may_displace(&holder, save)) {
             return false;
         }

@@ -92,12 +92,26 @@ impl Edit<'_, '_> {
         }
         let claims = save.claim && !self.tree.view().has_only_left_companions(&file.leader().place);
         let stale = self.stale_basis(&slots, &inode, save.basis.map(|basis| basis.seen));
-        if save.keeps_present {
+        if save.keeps_present
+            && stale.is_none()
+            && !file.is_copy()
+            && inode.hold.as_ref().is_some_and(|hold| hold.writing.fate == Fate::SetAside)
+        {
+            // Half a rewrite stays with the last whole version, which gets the name back if that is broken off.
+            let place = file.leader().place.clone();
+            let present = self.inode_for_reuse(&slots, place.parent);
+            self.save_over(file, inode, None, false);
+            let ino = self.tree.header.next_ino();
+            self.add(place, Inode { ino, hold: None, ..present }, None);
+        } else if save.keeps_present {
             let dir = self.directory_of(file);
             let slots = self.slots_to_save(&dir, file);
             self.keep_both(&dir, &slots, inode, None);
         } else if stale.is_some() || !self.resume(save, Some(file), &inode) {
-            self.save_over(file, inode, stale, self.may_reclaim(file, save));
+            let view = self.tree.view();
+            let is_half = view.builds_on_anothers_half(save)
+                || save.writing.is_unasked && view.interrupted_on(save.ino).is_some();
+            self.save_over(file, inode, stale, !is_half && self.may_reclaim(file, save));
         }
         self.saved = Some(save.ino);
         // The log that these commits came from is about to say that nobody need wait for it.
@@ -111,7 +125,10 @@ impl Edit<'_, '_> {
     /// A save through a handle on a file that is no longer shown.
     fn save_unshown(&mut self, save: &Save) -> Result<Ino, CallError> {
         let view = self.tree.view();
-        require(!view.was_unlinked(save.ino), CallError::Unlinked)?;
+        if view.was_unlinked(save.ino) {
+            let last = save.last_shown.as_deref().filter(|_| save.keeps_present);
+            return self.save_afresh(save, last.ok_or(CallError::Unlinked)?);
+        }
         require(save.ino <= view.header.last_ino, CallError::Forgotten)?;
         let (last, read) = (save.last_shown.as_deref(), save.basis.map(|basis| basis.seen));
         if last.is_some_and(|last| self.resume(save, None, &brought_back(save.ino, last.attrs.clone(), save)))
@@ -342,7 +359,7 @@ impl Edit<'_, '_> {
 
 /// `inode` after `save`.
 fn saved(inode: Inode, save: &Save) -> Inode {
-    let hold = save.held_by.map(|node| {
+    let hold = save.node().map(|node| {
         let public = Some((inode.body.clone(), inode.mtime));
         // A save that another node has finished must not become a part of this one, which may be broken off.
         let earlier = inode.hold.clone().filter(|hold| !hold.writing.is_finished || hold.is_by(node));
@@ -352,10 +369,15 @@ fn saved(inode: Inode, save: &Save) -> Inode {
             |&(by, ino)| if by == node { ino != save.ino } else { save.overwrites != Overwrites::All },
         );
         hold.holders.push((node, save.ino));
+        if save.manner == Manner::Rewrite && inode.body.bytes_apart().is_none() {
+            hold.rewriters.clear();
+        }
         let public = save.public.map(|content| (Body::File(content), save.mtime)).or(hold.public);
         let public_attrs = hold.public_attrs.take().filter(|_| save.public.is_none());
         Hold { public, public_attrs, ..hold }.after_save(node, save.writing)
     });
+    let hold =
+        if save.held_by.is_some() { hold } else { hold.and_then(|hold| hold.after_sync(save.synced_by?)) };
     Inode { body: Body::File(save.content), mtime: save.mtime, hold, ..inode }
 }
 

@@ -78,7 +78,7 @@ pub(crate) struct Hold {
     /// As its latest save said.
     pub writing: Writing,
     pub last_close: LastClose,
-    /// The nodes whose latest saves have said that they are half-way through a rewrite.
+    /// The nodes whose latest saves have said that they are half-way through writing it.
     pub rewriters: Vec<NodeId>,
 }
 
@@ -126,15 +126,25 @@ impl Hold {
     pub fn after_save(mut self, node: NodeId, mut writing: Writing) -> Self {
         self.rewriters.retain(|other| *other != node && self.holders.iter().any(|(by, _)| by == other));
         let joins_rewrite = !self.rewriters.is_empty() && !writing.is_unasked;
-        self.rewriters.extend((writing.fate == Fate::SetAside).then_some(node));
-        if !self.rewriters.is_empty() && matches!(writing.fate, Fate::Sealed | Fate::Unfinished) {
-            writing.fate = Fate::SetAside;
+        let is_half = writing.fate.is_half();
+        if !self.rewriters.is_empty()
+            && self.writing.fate.is_half()
+            && matches!(writing.fate, Fate::Sealed | Fate::Unfinished)
+        {
+            writing.fate = self.writing.fate;
         }
-        writing.includes_save |=
-            writing.fate == Fate::SetAside && (joins_rewrite || self.writing.includes_save);
+        self.rewriters.extend(is_half.then_some(node));
+        writing.includes_save |= writing.fate.is_half() && (joins_rewrite || self.writing.includes_save);
         writing.is_finished &= self.holders.iter().all(|(by, _)| *by == node);
         let last_close = if writing.is_unasked { self.last_close } else { LastClose::Present };
         Self { saved: true, writing, last_close, ..self }
+    }
+
+    /// What is left of it once `node` has called its own writes whole.
+    pub fn after_sync(mut self, node: NodeId) -> Option<Self> {
+        self.rewriters.retain(|other| *other != node);
+        self.holders.retain(|(by, _)| self.rewriters.contains(by));
+        Some(self).filter(|hold| !hold.holders.is_empty() && hold.writing.fate.is_half())
     }
 
     /// See [`LastClose::Overwritten`].
@@ -142,10 +152,19 @@ impl Hold {
         if let LastClose::Overwritten(closed) = &self.last_close { Some(closed) } else { None }
     }
 
-    /// A file that has only been created is to outlive its node as it is.
-    pub fn call_saved(&mut self) {
+    /// A file that has only been created is to outlive its node, and meet `fate`.
+    pub fn call_saved(&mut self, fate: Fate) {
         if !std::mem::replace(&mut self.saved, true) {
-            self.writing.fate = Fate::Sealed;
+            self.writing.fate = fate;
+        }
+    }
+
+    /// Call it when holders have let go. What only they were half-way through is finished.
+    pub fn forget_finished(&mut self) {
+        let had_rewriters = !self.rewriters.is_empty();
+        self.rewriters.retain(|node| self.holders.iter().any(|(by, _)| by == node));
+        if had_rewriters && self.rewriters.is_empty() && self.writing.fate.is_half() {
+            self.writing = Writing::default();
         }
     }
 

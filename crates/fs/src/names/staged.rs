@@ -1,0 +1,122 @@
+//! What a rename or a delete means for a file's staged writes.
+//!
+//! **A name moves only with its bytes**, so they are saved before the file is renamed. And a file that is removed takes with it
+//! only the writes that its remover could have read, or that came later. Any other brings it back.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::{Duration, Instant};
+
+use hawser_site::Site;
+use hawser_tree::{At, Ino, is_lock_name};
+
+use crate::open::file::{OpenFile, State};
+use crate::open::progress::SAVE_AFTER;
+use crate::{Errno, FileSystem, Result, ToSave};
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+
+/// How an open file has lost its name. Each field is one of its numbers, since a save may bring it back under a greater one.
+#[derive(Default)]
+pub(crate) struct Removal {
+    by_any_node: AtomicU64,
+    /// Set already while the call is under way.
+    by_this_node: AtomicU64,
+}
+
+impl OpenFile {
+    pub fn mark_unlinked(&self, number: Ino) {
+        self.removal.by_any_node.fetch_max(number.0, SeqCst);
+    }
+
+    /// Whether a call at this site is known to have deleted or replaced it.
+    fn is_removed(&self, site: &Site, state: &State) -> bool {
+        let number = state.item.ino;
+        let is_marked = self.removal.by_any_node.load(SeqCst) == number.0;
+        // A stale editor that deletes a file and makes it anew brings it back, as a conflict copy.
+        (is_marked || !state.shown && site.view().tree().was_unlinked(number))
+            && site.view().tree().kept_as(number).is_none()
+    }
+
+    /// A database's files are removed under its lock, and a lock file holds nobody's work.
+    fn has_writes_unknown_to_remover(&self, state: &State) -> bool {
+        state.unsaved.as_ref().is_some_and(|unsaved| unsaved.may_precede_removal)
+            && self.removal.by_this_node.load(SeqCst) != state.item.ino.0
+            && state.database.is_none()
+            && !is_lock_name(&state.item.place.name)
+    }
+
+    /// Whether it has been removed, and its next save is to bring it back.
+    pub fn outlives_removal(&self, site: &Site, state: &State) -> bool {
+        self.is_removed(site, state) && self.has_writes_unknown_to_remover(state)
+    }
+
+    /// Whether it has been removed for good, so that saves have nowhere to go.
+    pub fn is_unlinked(&self, site: &Site, state: &State) -> bool {
+        self.is_removed(site, state) && !self.has_writes_unknown_to_remover(state)
+    }
+
+    /// Whether a write that is made now comes before any removal.
+    pub fn is_linked(&self, site: &Site, state: &State) -> bool {
+        !self.is_removed(site, state) && !site.view().tree().was_unlinked(state.item.ino)
+    }
+}
+
+impl FileSystem {
+    /// Runs a `call` that may remove whatever is `at` a name.
+    pub(super) async fn removing<T>(&self, at: &At, call: impl Future<Output = T>) -> T {
+        let files = self.item_at(at).map_or(Vec::new(), |item| self.open_as(item.ino));
+        files.iter().for_each(|(number, file)| file.removal.by_this_node.store(number.0, SeqCst));
+        let outcome = call.await;
+        for (_, file) in files.iter().filter(|(number, _)| !self.0.site.view().tree().was_unlinked(*number)) {
+            file.removal.by_this_node.store(0, SeqCst);
+        }
+        outcome
+    }
+
+    /// What is open here of the file that is shown as `ino`, each under the number that the site knows it by.
+    fn open_as(&self, ino: Ino) -> Vec<(Ino, Arc<OpenFile>)> {
+        let numbers = self.0.site.view().tree().numbers_of(ino).into_iter();
+        let files = |number| self.0.files.saved_as(number).into_iter().map(move |file| (number, file));
+        numbers.flat_map(files).collect()
+    }
+
+    /// Saves, as unfinished, what programs on this node have written to a file.
+    pub(crate) async fn save_staged(&self, ino: Ino) -> Result<()> {
+        for (_, file) in self.open_as(ino) {
+            if file.state.lock().await.database.is_none() {
+                self.collect_mapped_pages(&file).await;
+                if file.state.lock().await.unsaved.is_some() {
+                    self.save_unless_refused(&file, &self.turn_to_save(&file).await).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Call it before the file at `from` takes the name `to`. Its bytes may stay behind only if it replaces nothing.
+    pub(super) async fn bring_bytes_along(&self, from: &At, to: &At) -> Result<()> {
+        let Some(ino) = self.item_at(from).filter(|it| !it.body.is_directory()).map(|it| it.ino) else {
+            return Ok(());
+        };
+        let replaces = || self.item_at(to).is_some_and(|target| target.ino != ino);
+        self.note_no_write_under_way(ino);
+        self.save_staged(ino).await.or_else(|error| if replaces() { Err(error) } else { Ok(()) })?;
+
+        // By then a node has saved of its own accord, or has been given up.
+        let (site, until) = (&self.0.site, Instant::now() + 2 * SAVE_AFTER);
+        while let Some(ask) = self.0.ask_neighbours.get()
+            && site.view().tree().is_being_written_elsewhere(ino, site.node())
+        {
+            ask(ToSave::File(ino)).await;
+            if !site.fresh().await.tree().is_only_created(ino) || !replaces() {
+                break;
+            }
+            if Instant::now() > until {
+                return Err(Errno::BUSY);
+            }
+            tokio::time::sleep(ASK_AGAIN_AFTER).await;
+        }
+        Ok(())
+    }
+}
