@@ -44,5 +44,6 @@ async fn a_file_that_is_deleted_meanwhile_keeps_them_and_closes_well() {
     b.unlink(USER, Ino::ROOT, b"f").await.unwrap();
     a.close(file.handle, NOBODY).await.unwrap();
     assert_eq!(a.metadata(file.metadata.ino).await.unwrap().mode, 0o644);
-    assert_eq!((a.text(file.handle).await, b.names().await), ("text".into(), Vec::new()));
+    assert_eq!((a.text(file.handle).await, b.texts().await), ("text".into(), vec!["text".into()]));
+    assert_eq!(b.stat("f").await.mode, 0o644);
 }
