@@ -1,12 +1,13 @@
 # A quicker mount: loans, passes and riders
 
-**Loans and passes have been taken out.** Commit 46573afe has their code, and the rest of this entry describes it.
+**Loans, passes and riders have been taken out.** Commit 46573afe has their code, and the rest of this entry describes it.
 
-- Both were right only if a thread of the gate's got a processor within 0.1 s. A frozen or throttled control group, or a paused virtual machine, could then give an old name, old rights or an old end of a file, against P8. ffea39cb needed no such assumption.
+- Loans and passes were right only if a thread of the gate's got a processor within 0.1 s. A frozen or throttled control group, or a paused virtual machine, could then give an old name, old rights or an old end of a file, against P8. ffea39cb needed no such assumption.
 - Loans also made `mkdir` fail with `ESTALE` ([the bug](bugs/racing-moves-confuse-the-kernel.md)), and mending that had taken three special cases in `node_ids.rs`.
 - Passes set `O_DIRECT` on a descriptor that a program had only read from, which it can see.
+- Riders let a `chmod` that had returned miss other nodes for 0.2 s, and undo a later one there, against P8. Their late releases kept a finished file held for longer.
 
-The cost, by the counts below: a `stat` four directories down takes 11 requests again instead of 3, and a small read 3 instead of 1.2.
+The cost, by the counts below: a `stat` four directories down takes 11 requests again instead of 3, and a small read 3 instead of 1.2. A file of `tar x` takes six rounds instead of two.
 The test of those counts went with the code. `lent-directory-outlives-its-change` and `pass-lets-old-version-through` stay, and demand the same answers, but no longer wait until something has been lent.
 
 **The problem.** The kernel kept nothing, so each step of a path cost two requests. Every `read` stopped at the gate, which cost two more requests and three more wakings.

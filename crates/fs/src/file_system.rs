@@ -34,7 +34,6 @@ use crate::open::handles::{Handle, Handles};
 use crate::open::own_side::Runs;
 use crate::open::page_copies::Twins;
 use crate::open::read_ahead::ReadAhead;
-use crate::open::riders::Releases;
 use crate::open::stage::StagingSpace;
 use crate::open::strays::release_strays;
 use crate::open::table::OpenFiles;
@@ -71,7 +70,6 @@ pub(crate) struct Shared {
     pub site: Site,
     pub staging: StagingSpace,
     pub files: OpenFiles,
-    pub releases: Releases,
     pub read_ahead: ReadAhead,
     pub claims: Claims,
     pub annex: Annex,
@@ -140,7 +138,6 @@ impl FileSystem {
             site,
             files,
             read_ahead: ReadAhead::default(),
-            releases: Releases::default(),
             claims: Claims::default(),
             guard: Guard::default(),
             lock_files: LockFiles::new(),

@@ -217,9 +217,6 @@ impl FileSystem {
         mut changes: Vec<AttrChange>,
         atime: Option<Time>,
     ) -> Result<()> {
-        if self.defer(caller, ino, &changes, atime).await? {
-            return Ok(());
-        }
         changes.extend(self.membership_after(caller, ino, &changes));
         self.save_before_opening_up(ino, &changes).await?;
         self.set_attrs(caller.into(), ino, changes, atime).await
@@ -235,11 +232,7 @@ impl FileSystem {
         let site = &self.0.site;
         // A save may have brought an open file back under another number.
         let shown_as = match self.0.files.get(ino) {
-            Some(file) => {
-                let mut state = file.state.lock().await;
-                self.send_deferred(&mut state).await?;
-                state.item.ino
-            }
+            Some(file) => file.state.lock().await.item.ino,
             None => ino,
         };
         self.admit_attrs(by.uid, shown_as, &changes).await?;

@@ -127,12 +127,11 @@ impl FileSystem {
             self.add_handle(caller, process, &file, &state, Access { truncate: true, ..access }, way);
         *handle.claim.lock() = wanted.map(|wanted| self.0.claims.record(file.ino, wanted, handle.opener()));
         state.holders.push(handle.id);
-        state.is_new = state.item.seen.version == state.item.seen.object.0;
         // Only a save makes the file outlive this node, so its close must save even if nothing is
         // written. Not as a truncation: another node may write to it first.
         let nothing = if access.append { Edit::Append(Bytes::new()) } else { Edit::Grow(0) };
         // It has taken the place of a file that has just been removed or renamed.
-        if !access.append && !state.is_new {
+        if !access.append && state.item.seen.version != state.item.seen.object.0 {
             state.progress.note(handle.id, Change::Rewritten, true);
         }
         if state.unsaved.is_none() {
@@ -272,8 +271,6 @@ impl FileSystem {
     ) -> Result<()> {
         let at = self.at(caller, dir, name)?;
         self.admit_rewrite_at(caller, &at).await?;
-        // The files that replace this folder's must reach the log before its deletes do.
-        self.finish_releases_of(caller.uid).await;
         self.call_checked(caller.into(), Call::RemoveDir(at), found)
             .await?
             .map(drop)

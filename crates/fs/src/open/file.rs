@@ -19,7 +19,6 @@ use crate::open::held_save::HeldSave;
 use crate::open::overlaps::Overwritten;
 use crate::open::pages::PageCache;
 use crate::open::progress::{Change, Progress, SAVE_AFTER};
-use crate::open::riders::Deferred;
 use crate::open::stage::Stage;
 use crate::open::table::{Cached, OpenFiles};
 use crate::open::truncation::Truncated;
@@ -74,12 +73,8 @@ pub(crate) struct State {
     pub has_other_access: bool,
     /// It is a conflict copy because it was renamed over one while it was open, and so has lost no name to take back.
     pub has_replaced_copy: bool,
-    /// It was created here, under a name that had no file a moment before, and this node has not saved it yet.
-    pub is_new: bool,
     /// Up to this it needs no room under a quota.
     pub size_at_open: u64,
-    /// `item` includes them.
-    pub deferred: Option<Deferred>,
     /// How far the site log had got when `item` was read.
     position: Position,
     /// Keeps the bytes of `item` on the disk.
@@ -191,9 +186,7 @@ impl OpenFile {
             unshown_changes: Vec::new(),
             has_other_access: false,
             has_replaced_copy: false,
-            is_new: false,
             size_at_open: content.size,
-            deferred: None,
             position,
             _pin,
             unsaved: None,
@@ -325,8 +318,7 @@ impl State {
         self.position = rows.position();
         let found = rows.stat(self.item.ino);
         self.shown = found.is_ok();
-        if let Ok(mut item) = found {
-            self.deferred.iter().for_each(|deferred| deferred.apply_to(&mut item));
+        if let Ok(item) = found {
             if content_of(&item) != self.base() {
                 let (pin, latest) = (site.pin(content_of(&item)), site.view());
                 // The pin has come too late if the version was replaced and reclaimed since `rows`.
@@ -365,7 +357,7 @@ impl State {
         let kept_its_number = site.view().stat(self.item.ino).is_ok();
         self.item = Item { ino: if kept_its_number { self.item.ino } else { item.ino }, ..item };
         self.observe(site, &site.view());
-        (self.refused_close, self.is_new) = (None, false);
+        self.refused_close = None;
         self.unsaved.take()
     }
 

@@ -20,7 +20,6 @@ pub(crate) mod read_ahead;
 pub(crate) mod reading;
 pub(crate) mod recovery;
 pub(crate) mod refusals;
-pub(crate) mod riders;
 pub(crate) mod save;
 pub(crate) mod stage;
 pub(crate) mod strays;

@@ -38,7 +38,6 @@ impl FileSystem {
     /// Opens a regular file. A truncation is staged like any write, so nobody else sees it yet.
     pub async fn open(&self, caller: Caller, ino: Ino, access: Access) -> Result<Opened> {
         let site = &self.0.site;
-        self.hasten_release(ino);
         let rows = site.fresh().await;
         let file = match self.0.files.get(ino) {
             Some(file) => file,

@@ -85,7 +85,6 @@ impl OwnSide {
             basis: Some(self.item.seen.into()),
             reclaim: true,
             in_place_of: Some(save.ino),
-            riders: save.riders,
             ..Save::new(self.item.ino, save.content, save.mtime)
         }
     }

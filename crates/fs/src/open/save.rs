@@ -19,7 +19,6 @@ use crate::open::handles::Handle;
 use crate::open::held_save::HeldSave;
 use crate::open::own_side::OwnSide;
 use crate::open::progress::Change;
-use crate::open::riders;
 use crate::open::stage::Stage;
 use crate::open::truncation::Spared;
 use crate::sqlite::Role;
@@ -330,7 +329,6 @@ impl FileSystem {
             let name = Address::new(&self.0.site.view(), &at, |_| None);
             self.announce_removal(emptier, &at, name).await;
         }
-        let (riders, releases) = self.riders(state);
         let save = Save {
             ino,
             content,
@@ -349,26 +347,17 @@ impl FileSystem {
             writing,
             public: None,
             claim: role.claims && content.size > 0,
-            riders,
             in_place_of: None,
             synced_by: (occasion == Occasion::Sync).then(|| self.0.site.node()),
         };
         let save = if let Some(own) = own_side { own.redirect(save) } else { save };
-        let (call, began) = (Call::Save(save.clone()), Instant::now());
+        let call = Call::Save(save.clone());
         let is_stopped = || self.has_unlocked_writes(file.ino, state);
         let saved = match self.call_unless(is_stopped, unsaved.uid, call, cargo.clone()).await? {
-            // Nothing has been changed, and the fault may be a rider's.
-            Err(_) if !save.riders.is_empty() => {
-                drop(releases);
-                self.send_deferred(state).await?;
-                return Ok(Err(CallError::Changed));
-            }
             Err(CallError::Forgotten) => self.recover(unsaved.uid, &state.item, save, cargo).await,
             result => result,
         };
         if saved.is_ok() {
-            self.0.releases.note_round(began.elapsed());
-            riders::arrived(state, releases);
             state.progress.told = writing;
         }
         Ok(saved)
@@ -506,11 +495,7 @@ impl FileSystem {
             let wiped_out = if is_whole { state.progress.note_finished(handle.id) } else { Vec::new() };
             state.holders.retain(|holder| !wiped_out.contains(holder));
         }
-        let Item { ino, seen, .. } = state.item;
-        // A crash would seal it as it is, and no lock waits for the release.
-        let may_wait = seen.version == seen.object.0
-            && state.progress.told.is_finished
-            && !self.0.site.is_locked_here(handle.file.ino);
+        let ino = state.item.ino;
         let was_last = state.holders == [handle.id];
         let held_save = state.held_save.take_if(|_| was_last);
         state.progress.includes_save &= !was_last;
@@ -525,7 +510,7 @@ impl FileSystem {
         }
         if was_last && is_broken_off {
             drop(self.0.site.call(handle.uid, Call::Break { ino, node: self.0.site.node() }).await);
-        } else if was_last && !(may_wait && self.release_with_next_save(handle.uid, ino).await) {
+        } else if was_last {
             self.end_hold(handle.uid, ino).await;
         }
         held_save.into_iter().for_each(|save| self.note_final_version(ino, save));

@@ -178,9 +178,6 @@ pub struct Save {
     pub public: Option<Content>,
     /// It keeps its name against versions saved earlier at other sites, even those yet to arrive.
     pub claim: bool,
-    /// Calls that are made first, each for its user, so that they need no command of their own. If any fails, so does the save.
-    #[serde(with = "Added::<4601>")]
-    pub riders: Vec<(u32, Call)>,
     /// The bytes were appended to this file, and `ino` is its [own side](crate::View::own_side). It stays as it was, under
     /// a new number. So its handles, which have seen the bytes in it, are left with a file that has been replaced.
     #[serde(with = "Added::<4851>")]
@@ -210,7 +207,6 @@ impl Save {
             writing: Writing::default(),
             public: None,
             claim: false,
-            riders: Vec::new(),
             in_place_of: None,
             synced_by: None,
         }

@@ -79,11 +79,6 @@ impl Tree<'_> {
         call: &Call,
         journal: &mut dyn Journal,
     ) -> Result<Option<Item>, CallError> {
-        if let Call::Save(save) = call {
-            for (uid, rider) in &save.riders {
-                self.make_call(*uid, rider, LaterSaves::Dropped, journal)?;
-            }
-        }
         self.make_call(uid, call, LaterSaves::Dropped, journal)
     }
 

@@ -1,4 +1,4 @@
-//! A new file's attributes wait for its first save only where that can harm nobody.
+//! Attributes that a new file is given before its first save.
 
 use hawser_fs::SetMetadata;
 use hawser_site::testing::until;
