@@ -8,7 +8,7 @@ Status: fixed
 **Cause.** The rename left the staged writes on their node, and called a file of which the site had no byte a finished save.
 
 **Fix.** A rename or exchange first saves the file's staged writes, and asks another node that holds the file to do so (`fs/src/names/staged.rs`). They are saved as unfinished.
-A file of which the site has nothing replaces no other: the rename waits until its node has saved or has been given up.
+A file of which the site has nothing is not moved yet: the rename waits until its node has saved or has been given up.
 
 **Test.** The script of this name, `other-nodes-rename-empties-the-file`, and `crates/fs/tests/fs/finishing.rs`.
 

@@ -99,9 +99,10 @@ impl FileSystem {
         let Some(ino) = self.item_at(from).filter(|it| !it.body.is_directory()).map(|it| it.ino) else {
             return Ok(());
         };
-        let replaces = || self.item_at(to).is_some_and(|target| target.ino != ino);
+        let do_without =
+            |error| if self.0.site.view().tree().is_or_was_just_taken(to) { Err(error) } else { Ok(()) };
         self.note_no_write_under_way(ino);
-        self.save_staged(ino).await.or_else(|error| if replaces() { Err(error) } else { Ok(()) })?;
+        self.save_staged(ino).await.or_else(do_without)?;
 
         // By then a node has saved of its own accord, or has been given up.
         let (site, until) = (&self.0.site, Instant::now() + 2 * SAVE_AFTER);
@@ -109,11 +110,11 @@ impl FileSystem {
             && site.view().tree().is_being_written_elsewhere(ino, site.node())
         {
             ask(ToSave::File(ino)).await;
-            if !site.fresh().await.tree().is_only_created(ino) || !replaces() {
+            if !site.fresh().await.tree().is_only_created(ino) {
                 break;
             }
             if Instant::now() > until {
-                return Err(Errno::BUSY);
+                return do_without(Errno::BUSY);
             }
             tokio::time::sleep(ASK_AGAIN_AFTER).await;
         }

@@ -15,7 +15,7 @@ use crate::shown::index::name_key;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
 use crate::view::Directory;
-use crate::{Call, DraftId, Ino, Object, Save, Tree, View};
+use crate::{At, Call, DraftId, Ino, Object, Save, Tree, View};
 
 /// How long a vacated name waits to be refilled, and a file that has been closed stays new.
 pub(crate) const REFILL_MS: u64 = 2_000;
@@ -88,6 +88,12 @@ impl View<'_> {
             load::<Vec<_>>(self.rows, Table::Vacancies, name_key(*member, &self.key(name)))
         };
         dir.members.iter().filter_map(row).flatten().collect()
+    }
+
+    /// Whether a file has a name, or has only just left it.
+    pub fn is_or_was_just_taken(&self, At { dir, name }: &At) -> bool {
+        let is_taken = |dir| self.thing_named(&dir, name).is_some() || !self.left_name(&dir, name).is_empty();
+        self.directory(*dir).is_ok_and(is_taken)
     }
 
     /// Whether any draft has vacated a place.

@@ -102,7 +102,7 @@ impl Edit<'_, '_> {
         let held: Vec<_> = held.filter(|(now, hold)| hold.holders.iter().any(|&by| ends(now, by))).collect();
         for (slot, face) in Vec::from_iter(held.iter().map(|(face, _)| (self.slot_of(face), face))) {
             self.keep_new(face.ino, false);
-            self.slot(slot).hold.iter_mut().for_each(|hold| hold.call_saved(Fate::Sealed));
+            self.slot(slot).hold.iter_mut().for_each(Hold::call_saved);
             match self.slot(slot).hold.take_if(|_| is_broken_off) {
                 Some(hold) => self.set_aside_rewrite(slot, hold, None),
                 None => _ = self.end_hold(slot, |by| ends(face, by)),

@@ -161,9 +161,7 @@ impl Edit<'_, '_> {
             !moving.contains(&slot) || now.as_ref().is_some_and(|now| now.ino == vacancies[vacancy].face.ino)
         });
         // A rename is durable when it returns, and so then is the file that it names.
-        for slot in &moving {
-            self.slot(*slot).hold.iter_mut().for_each(|hold| hold.call_saved(Fate::Unfinished));
-        }
+        moving.iter().for_each(|slot| self.slot(*slot).hold.iter_mut().for_each(Hold::call_saved));
         let inode = self.inode(&moving);
         let replaced = if let Some(target) = target {
             // However old its file, an editor may not remove a version that it has not seen.

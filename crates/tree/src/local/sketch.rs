@@ -152,10 +152,10 @@ impl Hold {
         if let LastClose::Overwritten(closed) = &self.last_close { Some(closed) } else { None }
     }
 
-    /// A file that has only been created is to outlive its node, and meet `fate`.
-    pub fn call_saved(&mut self, fate: Fate) {
+    /// A file that has only been created is to outlive its node as it is.
+    pub fn call_saved(&mut self) {
         if !std::mem::replace(&mut self.saved, true) {
-            self.writing.fate = fate;
+            self.writing.fate = Fate::Sealed;
         }
     }
 
