@@ -4,7 +4,7 @@ use hawser_model::{Lamport, NodeId, Place};
 
 use super::edit::{Edit, Inode, SlotRef};
 use super::{Journal, Unseen};
-use crate::local::sketch::Hold;
+use crate::local::sketch::{Hold, notes};
 use crate::shown::face::{DRAFT, Face, Kept};
 use crate::{Companion, DraftId, Fate, Ino, Item, NO_NODE, Tree, UNFINISHED_XATTR, View};
 
@@ -187,9 +187,11 @@ impl Edit<'_, '_> {
         }
         let (mut unfinished, place) = (self.take(&[slot]), whole.place.clone());
         *(if has_closed { &mut unfinished.ino } else { &mut whole.ino }) = self.tree.header.next_ino();
+        let has_own_notes = hold.public_attrs.is_some()
+            && notes(&unfinished.attrs).any(|(name, value)| whole.attrs.xattrs.get(name) != Some(value));
         self.slot(slot).now = Some(whole);
-        // An empty file is nobody's work.
-        if unfinished.body.bytes_apart().is_some() {
+        // Any other empty file is nobody's work.
+        if has_own_notes || unfinished.body.bytes_apart().is_some() {
             self.add(place, unfinished, None);
         }
     }

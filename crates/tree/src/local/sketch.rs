@@ -178,6 +178,20 @@ impl Hold {
     }
 }
 
+/// The extended attributes that give no rights.
+pub(super) fn notes(attrs: &Attrs) -> impl Iterator<Item = (&Vec<u8>, &Vec<u8>)> {
+    attrs.xattrs.iter().filter(|(name, _)| name.starts_with(b"user."))
+}
+
+/// The attributes that a file has `now`, for the bytes that it had `earlier`. It keeps its notes, unless their owner may not read those.
+fn with_rights_of(earlier: &Attrs, now: &Attrs) -> Attrs {
+    let mut attrs = now.no_wider_than(earlier);
+    if attrs.uid == 0 || [&[][..], &[now.gid]].iter().all(|groups| now.grants(attrs.uid, groups, 0o4)) {
+        notes(now).for_each(|(name, value)| _ = attrs.xattrs.insert(name.clone(), value.clone()));
+    }
+    attrs
+}
+
 impl Vacancy {
     pub fn is_at(&self, rules: NameRules, dir: &Directory, name: &Name) -> bool {
         dir.members.contains(&self.face.place.parent) && rules.same(&self.face.place.name, name)
@@ -223,7 +237,7 @@ impl Slot {
             (None, _) => Some(now),
             (Some(Some((body, mtime))), _) => {
                 let earlier = self.hold.as_ref().and_then(|hold| hold.public_attrs.as_ref());
-                let attrs = earlier.map_or(now.attrs.clone(), |earlier| now.attrs.no_wider_than(earlier));
+                let attrs = earlier.map_or(now.attrs.clone(), |earlier| with_rights_of(earlier, &now.attrs));
                 Some(Face { body, mtime, attrs, ..now })
             }
             (Some(None), Some(before)) => Some(Face {
