@@ -137,6 +137,9 @@ impl FileSystem {
         if state.unsaved.is_none() {
             self.stage(&handle, &mut state, &nothing).expect("nothing needs no room");
             state.progress.note_fresh_start(handle.id);
+            if access.truncate && !access.append {
+                handle.begins_rewrite(&mut state, &site.view());
+            }
         }
         Ok(handle.opened(&state, false))
     }

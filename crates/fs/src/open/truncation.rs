@@ -4,12 +4,14 @@
 //! what another node has saved since then came after it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use hawser_model::Content;
 use hawser_site::View;
 use hawser_tree::{LastSaves, Manner};
 
-use crate::open::file::State;
+use crate::open::file::{State, Unsaved};
+use crate::open::handles::Handle;
 
 /// The file as a staged truncation found it.
 #[derive(Clone, Copy)]
@@ -28,6 +30,15 @@ pub(crate) enum Spared {
     Copy,
 }
 
+impl Handle {
+    /// It has created the file with `O_TRUNC`. That cuts nothing, but what it writes is a rewrite if it meets another node's.
+    pub fn begins_rewrite(&self, state: &mut State, rows: &View) {
+        self.has_just_emptied.store(true, Ordering::Relaxed);
+        let created = state.as_truncated(rows);
+        state.unsaved.iter_mut().for_each(|unsaved| unsaved.refilled = Some(created));
+    }
+}
+
 impl State {
     /// `rows` must be those that it has last observed.
     pub fn as_truncated(&self, rows: &View) -> Truncated {
@@ -36,7 +47,8 @@ impl State {
 
     /// A rewrite whose truncation has been saved already is still one, when it meets another node's.
     fn empty_again(&mut self, rows: &View) {
-        let Some(unsaved) = self.unsaved.as_mut().filter(|it| self.shown && it.truncated.is_none()) else {
+        let refills = |it: &Unsaved| it.truncated.is_none() && it.stage.size(0) > 0;
+        let Some(unsaved) = self.unsaved.as_mut().filter(|it| self.shown && refills(it)) else {
             return;
         };
         let is_rewritten = |then: &mut Truncated| {

@@ -83,6 +83,21 @@ async fn a_later_rewrite_outlives_a_bare_truncation_and_of_two_rewrites_the_last
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn so_it_is_with_a_files_maker() {
+    let (_group, [a, b, _]) = site().await;
+    for (name, text, left) in [("written", "a", "a"), ("bare", "", "bbb")] {
+        let maker =
+            a.create(USER, hawser_tree::Ino::ROOT, name.as_bytes(), 0o644, REWRITE).await.unwrap().handle;
+        a.write(maker, 0, text).await;
+        let other = b.open_name(name, REWRITE).await;
+        b.write(other, 0, "bbb").await;
+        b.finish(other).await;
+        a.finish(maker).await;
+        assert_eq!(b.get(name).await, left);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn another_programs_close_unlock_or_fsync_does_not_make_it_a_version() {
     for way in ["close", "unlock", "fsync"] {
         let (group, [node]) = site().await;

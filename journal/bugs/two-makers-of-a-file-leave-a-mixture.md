@@ -1,0 +1,14 @@
+# Two nodes that each made a report left a mixture of the two
+Status: fixed
+
+**Found by** an independent test of the mount.
+
+**How it showed.** A job created a file with `O_TRUNC` and wrote it. Another node saved a longer one before its close. The name had the first, followed by the second's tail.
+
+**Cause.** A creation is no truncation, since another node may write first. So the maker's whole file was applied as a patch.
+
+**Fix.** What such a maker writes is a rewrite if it meets another node's, as after a truncation that has been saved (`fs/src/open/truncation.rs`).
+
+**Test.** The script of this name, and `crates/fs/tests/fs/truncation.rs`.
+
+**Cost.** None.
