@@ -215,15 +215,15 @@ impl FileSystem {
         }
     }
 
+    /// Whether programs may have stored into it. Through a handle that bypasses the cache, a mapping must read its pages first.
+    pub(crate) fn may_be_mapped(&self, file: &OpenFile) -> bool {
+        self.mappers_of(file).iter().any(|it| file.has_pages.load(Ordering::Relaxed) || !it.bypasses_cache)
+    }
+
     /// The kernel keeps what is stored in a mapping to itself. The caller must not have the file's turn.
     pub(crate) async fn collect_mapped_pages(&self, file: &OpenFile) {
         let state = file.state.lock().await;
-        // Through a handle that bypasses the cache, a mapping must read its pages first.
-        let may_be_mapped = self
-            .mappers_of(file)
-            .iter()
-            .any(|it| file.has_pages.load(Ordering::Relaxed) || !it.bypasses_cache);
-        if may_be_mapped && state.index.is_none() {
+        if self.may_be_mapped(file) && state.index.is_none() {
             drop(state);
             let (fs, ino) = (self.clone(), file.ino);
             hawser_site::blocking(move || fs.0.write_back.get().into_iter().for_each(|ask| ask(ino))).await;

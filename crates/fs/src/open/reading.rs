@@ -155,7 +155,7 @@ impl FileSystem {
         }
         let store = site.content().clone();
         let found = match seek {
-            _ if state.unsaved.is_some() || state.index.is_some() => None,
+            _ if state.unsaved.is_some() || state.index.is_some() || self.may_be_mapped(&handle.file) => None,
             // If the bytes are not on this node, a read will fetch them.
             Seek::Data => hawser_site::blocking(move || store.next_data(base, offset)).await.ok(),
             Seek::Hole => hawser_site::blocking(move || store.next_hole(base, offset)).await.ok(),
