@@ -19,7 +19,7 @@ use tokio::sync::watch;
 
 use super::annex;
 use super::cache::KernelCache;
-use super::calls::Nature::{Change, Irrevocable, Query};
+use super::calls::Nature::{Change, Query, Write};
 use super::calls::{Calls, Nature};
 use super::convert::{self, bytes, caller, errno};
 use super::handshake;
@@ -277,7 +277,7 @@ impl fuser::Filesystem for Adapter {
             fs.write_as(caller, handle);
             fs.write_part(caller, handle, offset, edit, drop_set_id, sync).await
         };
-        self.run(req, Irrevocable, work, reply, move |reply, ()| reply.written(len))
+        self.run(req, Write { appends: append }, work, reply, move |reply, ()| reply.written(len))
     }
 
     fn fallocate(

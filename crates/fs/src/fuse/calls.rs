@@ -38,6 +38,8 @@ pub(super) enum Nature {
     Change,
     /// Like a change, but it must begin too: the kernel has acted on it already, and never sends it again.
     Irrevocable,
+    /// Like that, but an append is given up only if its process is being killed. A program that is told `EINTR` writes again.
+    Write { appends: bool },
     /// It waits for another program, so any signal drops it.
     LockWait,
 }
@@ -78,7 +80,8 @@ impl Calls {
     ) {
         let _context = self.runtime.enter();
         let mut work = Box::pin(work);
-        let mut begun = nature == Nature::Irrevocable || *self.stragglers.borrow() == 0;
+        let mut begun =
+            matches!(nature, Nature::Irrevocable | Nature::Write { .. }) || *self.stragglers.borrow() == 0;
         // Most calls never wait, and are spared two switches of thread by being tried right here.
         if begun && let Poll::Ready(result) = work.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
             return self.answer_now(|| {
@@ -111,7 +114,9 @@ impl Calls {
             }
             match result {
                 Some(result) => answer(result),
-                None if begun && matches!(nature, Nature::Change | Nature::Irrevocable) => {
+                None if begun
+                    && matches!(nature, Nature::Change | Nature::Irrevocable | Nature::Write { .. }) =>
+                {
                     calls.stragglers.send_modify(|count| *count += 1);
                     answer(Err(Errno::INTR));
                     if let Ok(value) = work.await {
@@ -167,6 +172,14 @@ impl Calls {
                 return;
             }
             tokio::time::sleep(SILENCE / 4).await;
+        }
+        if let Nature::Write { appends } = nature
+            && self.fs.0.threads.process_of(thread).is_some()
+            && (appends || self.fs.may_append_otherwise(thread).await)
+        {
+            while !is_being_killed(thread) {
+                tokio::time::sleep(SILENCE / 4).await;
+            }
         }
     }
 }

@@ -150,6 +150,15 @@ impl FileSystem {
         }
     }
 
+    /// Whether the write that `thread` is making may go to the end of its file, though that was not opened for appending.
+    pub(crate) async fn may_append_otherwise(&self, thread: u32) -> bool {
+        let shared = self.0.clone();
+        let write: Option<WriteCall> =
+            hawser_site::blocking(move || shared.inquire(Inquiry::WriteCall { thread })).await;
+        write.is_some_and(|write| write.flags & libc::RWF_APPEND as u64 != 0)
+            || self.0.threads.was_samba(thread)
+    }
+
     /// Saves a request that may be the last of its call, and keeps the other nodes out in case it is not.
     async fn sync_unfinished_call(&self, handle: &Handle) -> Result<()> {
         let (file, turn) = (&handle.file, handle.file.turn.lock().await);
