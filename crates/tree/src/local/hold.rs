@@ -108,6 +108,7 @@ impl Edit<'_, '_> {
                 None => _ = self.end_hold(slot, |by| ends(face, by)),
             }
             self.slot(slot).hold.iter_mut().for_each(Hold::forget_finished);
+            self.slot(slot).show_log_elsewhere();
         }
     }
 

@@ -363,7 +363,9 @@ fn saved(inode: Inode, save: &Save) -> Inode {
         let public = Some((inode.body.clone(), inode.mtime));
         // A save that another node has finished must not become a part of this one, which may be broken off.
         let earlier = inode.hold.clone().filter(|hold| !hold.writing.is_finished || hold.is_by(node));
-        let mut hold = earlier.unwrap_or(Hold { public, ..Hold::new(node, save.ino, true) });
+        let mut hold = earlier.unwrap_or(Hold { public, is_log: true, ..Hold::new(node, save.ino, true) });
+        let appends = save.manner == Manner::Append && save.writing.fate == Fate::Sealed;
+        hold.is_log = appends && (hold.is_log || !hold.saved && hold.is_by(node));
         // Nobody need wait for nodes that have no byte left in the file.
         hold.holders.retain(
             |&(by, ino)| if by == node { ino != save.ino } else { save.overwrites != Overwrites::All },

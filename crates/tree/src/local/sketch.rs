@@ -80,6 +80,9 @@ pub(crate) struct Hold {
     pub last_close: LastClose,
     /// The nodes whose latest saves have said that they are half-way through writing it.
     pub rewriters: Vec<NodeId>,
+    /// Its saves have only appended, so each state of it is whole.
+    #[serde(with = "hawser_model::Added::<5233>")]
+    pub is_log: bool,
 }
 
 /// Where the bytes are that a program last saved by a close, after which the file stayed open. They may be a whole version or
@@ -118,8 +121,17 @@ impl Sketch {
 impl Hold {
     /// The hold of one node, with nothing public.
     pub fn new(node: NodeId, ino: Ino, saved: bool) -> Self {
-        let (public, public_attrs, writing, last_close, rewriters) = Default::default();
-        Self { holders: vec![(node, ino)], public, public_attrs, saved, writing, last_close, rewriters }
+        let (public, public_attrs, writing, last_close, rewriters, is_log) = Default::default();
+        Self {
+            holders: vec![(node, ino)],
+            public,
+            public_attrs,
+            saved,
+            writing,
+            last_close,
+            rewriters,
+            is_log,
+        }
     }
 
     /// Notes what the latest save says. It speaks only for its own `node`'s programs.
@@ -265,6 +277,13 @@ impl Slot {
     pub fn being_overwritten(&self) -> Option<&Face> {
         self.hold.as_ref().filter(|hold| hold.is_awaited() || hold.writing.fate == Fate::SetAside)?;
         self.shown_before().filter(|before| self.now.as_ref().is_some_and(|now| now.body != before.body))
+    }
+
+    /// Call it when a node has let go. Those who take turns at a log might never all have done so at once.
+    pub fn show_log_elsewhere(&mut self) {
+        if let (Some(hold @ Hold { is_log: true, .. }), Some(now)) = (&mut self.hold, &self.now) {
+            (hold.public, hold.public_attrs) = (Some((now.body.clone(), now.mtime)), None);
+        }
     }
 
     /// See [`crate::Fate::Kept`].
