@@ -50,10 +50,11 @@ impl FileSystem {
         if others.iter().any(|id| state.is_emptied() || state.progress.refusal(*id, true).is_some()) {
             return false;
         }
+        let has_part = handle.has_part_in(&state);
         drop(state);
         for other in others {
             match self.0.handles.get(other) {
-                Ok(other) if is_same_program(handle, &other).await => {}
+                Ok(other) if is_same_program(handle, has_part, &other).await => {}
                 _ => return false,
             }
         }
@@ -119,8 +120,9 @@ impl FileSystem {
     }
 }
 
-/// A server may also write in one of its processes and sync in another. Hidden ones can be told apart only by their users.
-async fn is_same_program(syncer: &Handle, writer: &Handle) -> bool {
+/// A server may also write in one of its processes and sync in another. Of one user's hidden processes, one that
+/// has written nothing itself is taken to sync for the others.
+async fn is_same_program(syncer: &Handle, has_written: bool, writer: &Handle) -> bool {
     match syncer.process.zip(writer.process) {
         _ if syncer.uid != writer.uid => false,
         Some((one, other)) if one == other => true,
@@ -129,6 +131,6 @@ async fn is_same_program(syncer: &Handle, writer: &Handle) -> bool {
             let look = hawser_site::blocking(move || one.first_of_its_name() == other.first_of_its_name());
             tokio::time::timeout(DESCRIPTORS_KNOWN_WITHIN, look).await == Ok(true)
         }
-        _ => syncer.process.is_none() && writer.process.is_none(),
+        _ => !has_written && syncer.process.is_none() && writer.process.is_none(),
     }
 }
