@@ -3,6 +3,8 @@
 //! A list repeats the mode in its entries for the owner, the mask and others. Sites may change the
 //! list and the mode at the same time, so those three entries are always taken from the mode.
 
+use std::collections::BTreeMap;
+
 use crate::{AttrChange, Attrs};
 
 /// The extended attribute that says who may use a file or directory.
@@ -155,6 +157,43 @@ impl Attrs {
         })
     }
 
+    /// Whether it surely gives `rights` to everybody to whom `other` does, whatever their groups. The owner of `other` is not asked about.
+    pub fn admits_all_of(&self, other: &Self, rights: u16) -> bool {
+        let (Some(own), Some(theirs)) = (self.verdicts(rights), other.verdicts(rights)) else { return false };
+        let admits_unnamed = own.iter().all(|(&(tag, _), &is_admitted)| tag == USER || is_admitted);
+        let other_admits_unnamed = theirs.iter().any(|(&(tag, _), &is_admitted)| tag != USER && is_admitted);
+        // Windows lists can be compared only as a whole.
+        (self.nt_acl().is_none() || self.nt_acl() == other.nt_acl())
+            && own.keys().chain(theirs.keys()).all(|whom| match (whom.0, own.get(whom), theirs.get(whom)) {
+                (USER, ..) if whom.1 == other.uid => true,
+                // Some of that group may come in by another, but that one is then admitted here too.
+                (_, Some(true), _) | (_, _, Some(false)) => true,
+                (_, None, _) => admits_unnamed,
+                (_, Some(false), Some(true)) => false,
+                (USER, Some(false), None) => !other_admits_unnamed,
+                (_, Some(false), None) => !theirs[&(OTHERS, 0)],
+            })
+    }
+
+    /// Whether it gives `rights` to each user and group that it names, and to the others. `None` if its list is not valid.
+    fn verdicts(&self, rights: u16) -> Option<BTreeMap<(u16, u32), bool>> {
+        let (enough, mask) = (|granted: u16| granted & rights == rights, self.mode >> 3 & 0o7);
+        let mut verdicts =
+            BTreeMap::from([((USER, self.uid), enough(self.mode >> 6)), ((OTHERS, 0), enough(self.mode))]);
+        let has_list = mask != 0 && self.xattrs.contains_key(ACCESS_ACL);
+        for rule in if has_list { self.acl()?.0 } else { vec![Rule { tag: OWN_GROUP, rights: mask, id: 0 }] }
+        {
+            let is_admitted = enough(rule.rights & mask);
+            match rule.tag {
+                USER => _ = verdicts.entry((USER, rule.id)).or_insert(is_admitted),
+                OWN_GROUP => *verdicts.entry((GROUP, self.gid)).or_default() |= is_admitted,
+                GROUP => *verdicts.entry((GROUP, rule.id)).or_default() |= is_admitted,
+                _ => {}
+            }
+        }
+        Some(verdicts)
+    }
+
     /// Whether Linux would give all of `rights` (4 read, 2 write, 1 execute) to a user without privileges.
     pub fn grants(&self, uid: u32, groups: &[u32], rights: u16) -> bool {
         let enough = |granted: u16| granted & rights == rights;
@@ -220,6 +259,33 @@ mod tests {
                 groups.iter().any(|groups| plain.grants(uid, groups, 1) && !listed.grants(uid, groups, 1))
             };
             assert_eq!(listed.list_withholds(1), (10..13).any(has_less), "{bits:05b}");
+        }
+    }
+
+    #[test]
+    fn what_admits_all_of_another_keeps_out_nobody_whom_that_lets_in() {
+        let attrs = |bits: u16| {
+            let [user, own_group, group, mask, others] = [0, 1, 2, 3, 4].map(|at| (bits >> at & 1) * 4);
+            let (uid, gid) = (10 + u32::from(bits >> 5 & 1), 20 + u32::from(bits >> 6 & 1));
+            let mut attrs = Attrs::new(0o600 | mask << 3 | others, uid, gid);
+            let named = [(USER, user, 11), (OWN_GROUP, own_group, 0), (GROUP, group, 21)];
+            let named = [&named[..0], &named[..2], &named[1..], &named][usize::from(bits >> 7)];
+            let rules = (!named.is_empty()).then(|| list(&[&SHARED[..1], named, &SHARED[5..]].concat()));
+            attrs.xattrs.extend(rules.map(|it| (ACCESS_ACL.to_vec(), it)));
+            attrs
+        };
+        let people = (10..13).flat_map(|uid| [&[][..], &[20], &[21], &[20, 21]].map(|groups| (uid, groups)));
+        let all = Vec::from_iter((0..512).map(attrs));
+        for wide in &all {
+            assert!(wide.admits_all_of(wide, 4));
+            for narrow in all.iter().filter(|it| wide.admits_all_of(it, 4)) {
+                for (uid, groups) in people.clone().filter(|(uid, _)| *uid != narrow.uid) {
+                    assert!(
+                        wide.grants(uid, groups, 4) || !narrow.grants(uid, groups, 4),
+                        "{wide:?} {narrow:?}"
+                    );
+                }
+            }
         }
     }
 

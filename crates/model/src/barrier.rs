@@ -18,6 +18,10 @@ pub const MAX_BARRIERS: usize = 1024;
 /// The group's and the others' rights to list and enter.
 const OPEN_TO_ALL: u16 = 0o055;
 
+const LIST: u16 = 0o4;
+const ENTER: u16 = 0o1;
+const BROWSE: u16 = LIST | ENTER;
+
 /// The group's and the others' rights to read.
 const READABLE_TO_ALL: u16 = 0o044;
 
@@ -67,6 +71,22 @@ impl Barrier {
         found.into_iter().collect()
     }
 
+    /// Those barriers of a path, given from the root down, that keep out nobody who has passed one above them. Work does not
+    /// rely on them. Under a default access list each user's folders are such barriers, since they differ in their owner.
+    pub fn idle_along<'a>(path: impl IntoIterator<Item = &'a Attrs>) -> Barriers {
+        let (mut telling, mut idle) = (Vec::<(Self, &Attrs)>::new(), Barriers::new());
+        for (barrier, inner) in path.into_iter().filter_map(|it| Some((it.barrier()?, it))) {
+            if telling.iter().any(|(other, _)| *other == barrier) {
+                continue;
+            } else if telling.iter().any(|(_, outer)| inner.adds_nothing_to(outer)) {
+                idle.insert(barrier);
+            } else if telling.len() < MAX_ON_A_PATH {
+                telling.push((barrier, inner));
+            }
+        }
+        idle
+    }
+
     /// Whether it is known to admit this user. Where there is an access list, the hash does not tell.
     pub fn surely_admits(self, uid: u32, groups: &[u32]) -> bool {
         let shared = |owner| groups.iter().map(move |group| Attrs::new(0o750, owner, *group));
@@ -87,6 +107,15 @@ pub(crate) fn hash(what: &impl Serialize) -> [u8; 8] {
 }
 
 impl Attrs {
+    /// Whether this directory's access list admits all who have passed `outer`. As in [`Self::barrier`], the owner of that counts as
+    /// one of its group if the group is let in.
+    fn adds_nothing_to(&self, outer: &Self) -> bool {
+        let groups = outer.grants(!outer.uid, &[outer.gid], BROWSE).then_some(outer.gid);
+        self.xattrs.contains_key(ACCESS_ACL)
+            && [LIST, ENTER].into_iter().all(|right| self.admits_all_of(outer, right))
+            && (outer.uid == 0 || self.grants(outer.uid, groups.as_slice(), BROWSE))
+    }
+
     /// Whether a directory with these attributes is a barrier, and would not be the same one with `changed`.
     pub fn loses_barrier(&self, changed: &Self) -> bool {
         self.barrier().is_some_and(|barrier| changed.barrier() != Some(barrier))
@@ -140,6 +169,21 @@ mod tests {
         assert_eq!(barrier(0o750, 1, 1), barrier(0o2770, 2, 1));
         let distinct = [(0o700, 1, 1), (0o700, 2, 1), (0o750, 1, 1), (0o750, 1, 2), (0o711, 1, 1)];
         assert_eq!(Barrier::along(distinct.map(|(mode, uid, gid)| barrier(mode, uid, gid))).len(), 5);
+    }
+
+    #[test]
+    fn a_folder_is_idle_only_if_its_list_admits_all_who_can_reach_it() {
+        let folder = |uid, rules: &str| {
+            let list = crate::Acl::from_text(&format!("user::rwx,mask::rwx,other::---,{rules}")).unwrap();
+            let mut attrs = Attrs::new(0o2770, uid, 70);
+            attrs.xattrs.insert(ACCESS_ACL.into(), list.encode());
+            attrs
+        };
+        let is_idle = |outer, inner| !Barrier::idle_along([&folder(1, outer), &folder(2, inner)]).is_empty();
+        let (team, wider) = ("group::rwx,group:71:rwx", "group::rwx,group:71:rwx,user:3:r-x");
+        assert!(is_idle(team, team) && is_idle(team, wider) && !is_idle(wider, team));
+        assert!(!is_idle(team, "group::rwx,group:71:rwx,user:3:---"));
+        assert!(!is_idle("group::---,user:2:rwx", "group::---,user:2:rwx"));
     }
 
     #[test]
