@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 use std::io::{self, IsTerminal, Write};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
 use hawser_model::{Name, Time};
@@ -20,13 +20,15 @@ use crate::print::{self, count};
 /// How many steps of a restore are printed, other than as JSON.
 const STEPS_SHOWN: usize = 40;
 
+const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
+
 #[derive(clap::Args)]
 pub(crate) struct Log {
     /// A file or directory, which may have been moved or deleted. By default, the whole tree
     path: Option<PathBuf>,
-    /// A time such as "2027-01-04 10:30" or 2027-01-04T09:30:00Z, or an age such as 2h
-    #[arg(long, value_name = "TIME", value_parser = moment, default_value = "7d")]
-    since: Time,
+    /// A time such as "2027-01-04 10:30" or 2027-01-04T09:30:00Z, or an age such as 2h. By default a week, or as much of it as is kept
+    #[arg(long, value_name = "TIME", value_parser = moment)]
+    since: Option<Time>,
     /// Only this user's changes, by name or number
     #[arg(long, value_name = "USER", value_parser = hawser_node::uid_of)]
     user: Option<u32>,
@@ -53,17 +55,25 @@ pub(crate) fn log(args: Log) -> Result<()> {
         Some(path) => find_past_path(args.node, path)?,
         None => (find(args.node)?, Vec::new()),
     };
-    let query = LogQuery { path, since: args.since, user: args.user };
-    let changes = match follow(Client::ask(&data, &Request::Log(query))?, None)? {
-        Response::Changes(changes) => changes,
+    let since = args.since.unwrap_or_else(|| (SystemTime::now() - WEEK).into());
+    let query = LogQuery { path, since, user: args.user };
+    let (changes, only_since) = match follow(Client::ask(&data, &Request::Log(query))?, None)? {
+        Response::Changes(list) => (list.changes, list.only_since),
         other => return Err(unexpected(other)),
     };
     print::either(args.json, changes.as_slice(), changes_in_words)?;
     if changes.len() == MAX_LISTED {
         say!("These are only the newest {MAX_LISTED}. Name a folder or a user to see further back.");
     } else if !args.json {
-        let since = print::time(&args.since.to_string());
+        let since = print::time(&only_since.unwrap_or(since).to_string());
         say!("{} since {since}.", count(changes.len() as u64, "change"));
+    }
+    if let Some(earliest) = only_since {
+        let shortfall = format!("the history goes back only to {}", print::time(&earliest.to_string()));
+        if args.since.is_some() {
+            bail!("{shortfall}, so earlier changes are not known\nhint: see `hawser retention`");
+        }
+        say!("Earlier changes are not known: {shortfall}.");
     }
     Ok(())
 }

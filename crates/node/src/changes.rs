@@ -51,13 +51,17 @@ pub struct ChangeReport {
     pub attributes: Vec<String>,
 }
 
-impl Node {
+/// The answer to a [`LogQuery`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeList {
     /// Newest first.
-    pub(crate) async fn changes(
-        &self,
-        caller: &Caller,
-        query: &LogQuery,
-    ) -> Result<Vec<ChangeReport>, String> {
+    pub changes: Vec<ChangeReport>,
+    /// If the log no longer reaches the time that was asked for: the time after which it lacks nothing.
+    pub only_since: Option<Time>,
+}
+
+impl Node {
+    pub(crate) async fn changes(&self, caller: &Caller, query: &LogQuery) -> Result<ChangeList, String> {
         self.fresh().await?;
         self.wan.await_logged(|_| true).await;
         let rows = self.fresh().await?;
@@ -69,7 +73,8 @@ impl Node {
             require_known(caller, &view, &query.path, &changes)?;
             let deeds = changes.deeds(&view, caller.as_reader());
             let asked = deeds.filter(|deed| query.user.is_none_or(|uid| uid == deed.by.uid));
-            Ok(asked.take(MAX_LISTED).map(|deed| report(&view, deed, &mut who)).collect())
+            let changes = asked.take(MAX_LISTED).map(|deed| report(&view, deed, &mut who)).collect();
+            Ok(ChangeList { changes, only_since: rows.log().reaches_back_to().filter(|it| after < *it) })
         };
         block_in_place(list).map_err(|error: String| format!("{}: {error}", spell(&query.path)))
     }

@@ -220,7 +220,7 @@ pub enum Response {
         unconfirmed: Vec<String>,
     },
     /// Who did what, newest first.
-    Changes(Vec<crate::ChangeReport>),
+    Changes(crate::changes::ChangeList),
     /// What going back to a time does.
     GoneBack(Box<crate::GoBackReport>),
     /// Who and what takes the room.
