@@ -82,7 +82,7 @@ pub(crate) fn unread(args: crate::args::Query) -> Result<()> {
 }
 
 fn unread_in_words(out: &mut dyn Write, report: &hawser_node::UnreadReport) -> io::Result<()> {
-    if report.versions.is_empty() {
+    if report.versions.is_empty() && report.complete {
         return writeln!(out, "No other site's work has been replaced or deleted here unread.");
     }
     for batch in report
@@ -103,7 +103,10 @@ fn unread_in_words(out: &mut dyn Write, report: &hawser_node::UnreadReport) -> i
         }
     }
     if !report.complete {
-        writeln!(out, "and more, too many to list. Name a directory to see its own.")?;
+        writeln!(
+            out,
+            "There are more: too many to list, or beneath a directory that you cannot list. Name a directory to see its own."
+        )?;
     }
     writeln!(out, "To bring one back: hawser restore PATH --version ID")
 }

@@ -1,7 +1,7 @@
 //! What a caller may be told or have done: no more than it could learn or do through the mount.
 
 use hawser_model::{AttrChange, Attrs, Name};
-use hawser_tree::{At, Call, CallError, Ino, Reader, View};
+use hawser_tree::{At, Call, CallError, Ino, Reader, UNFINISHED_XATTR, View};
 
 const READ: u16 = 0o4;
 const WRITE: u16 = 0o2;
@@ -73,9 +73,17 @@ impl Caller {
 
     /// Whether this caller could come upon what is in `dir` by listing directories from the root down.
     pub(crate) fn may_list(&self, view: &View, dir: Ino) -> bool {
-        let mut above = std::iter::successors(Some(dir), |dir| Some(view.locate(*dir)?.dir));
-        self.is_administrator()
-            || above.all(|dir| view.stat(dir).is_ok_and(|dir| self.may_browse(&dir.attrs)))
+        self.may_find(view, dir, 0)
+    }
+
+    /// Like [`Self::may_list`] for a caller who has typed the first so many names of the path, and need only pass their directories.
+    pub(crate) fn may_find(&self, view: &View, dir: Ino, typed: usize) -> bool {
+        let above = std::iter::successors(Some(dir), |dir| Some(view.locate(*dir)?.dir));
+        let may_use = |(depth, dir)| {
+            view.stat(dir)
+                .is_ok_and(|it| self.may(&it.attrs, if depth < typed { SEARCH } else { READ | SEARCH }))
+        };
+        self.is_administrator() || Vec::from_iter(above).into_iter().rev().enumerate().all(may_use)
     }
 
     /// Whether this caller could list and enter a directory.
@@ -166,7 +174,8 @@ impl Caller {
         if !is_directory {
             new.mode &= !(SET_USER | SET_GROUP);
         }
-        new.xattrs.retain(|name, _| is_settable(name) || name == b"security.NTACL");
+        new.xattrs
+            .retain(|name, _| is_settable(name) || name == b"security.NTACL" || name == UNFINISHED_XATTR);
         new
     }
 

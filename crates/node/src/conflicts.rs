@@ -34,7 +34,10 @@ impl Node {
                 conflict.path.get(..under.len()).is_some_and(|start| is_same(&view, start, under))
                     || is_at(&view, conflict, under)
             };
-            visible(caller, &view, is_under).iter().map(|it| report(caller, &view, it, &mut who)).collect()
+            visible(caller, &view, under.len(), is_under)
+                .iter()
+                .map(|it| report(caller, &view, it, &mut who))
+                .collect()
         }))
     }
 
@@ -80,12 +83,18 @@ fn is_at(view: &View, conflict: &Conflict, path: &[Name]) -> bool {
     [&conflict.path].into_iter().chain(&conflict.copy_path).any(|own| is_same(view, own, path))
 }
 
-/// The conflicts that pass `is_wanted`, less all that the caller could not find by listing directories.
-fn visible(caller: &Caller, view: &View, is_wanted: impl Fn(&Conflict) -> bool) -> Vec<Conflict> {
+/// The conflicts that pass `is_wanted`, less all that the caller could not find by listing directories, from a path of `typed` names.
+fn visible(
+    caller: &Caller,
+    view: &View,
+    typed: usize,
+    is_wanted: impl Fn(&Conflict) -> bool,
+) -> Vec<Conflict> {
     let may_see = |path: &Vec<Name>| {
         caller.resolve(view, &path[..path.len() - 1]).is_ok_and(|dir| caller.may_list(view, dir))
     };
-    let conflicts = view.conflicts().into_iter().filter(|it| is_wanted(it) && caller.may_list(view, it.dir));
+    let conflicts =
+        view.conflicts().into_iter().filter(|it| is_wanted(it) && caller.may_find(view, it.dir, typed));
     conflicts
         .map(|mut conflict| Conflict { wanted: conflict.wanted.take().filter(may_see), ..conflict })
         .collect()
@@ -107,7 +116,8 @@ fn decide(
     which: &Which,
     how: &Resolution,
 ) -> Result<(Plan, ResolveReport), String> {
-    let mut named = visible(caller, view, |conflict| match which {
+    let typed = if let Which::At(path) = which { path.len() } else { 0 };
+    let mut named = visible(caller, view, typed, |conflict| match which {
         Which::Id(wanted) => id(view, conflict) == *wanted,
         Which::At(path) => is_at(view, conflict, path),
     });

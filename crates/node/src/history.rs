@@ -51,7 +51,7 @@ impl Spot {
                 return Err(PathError::Denied);
             }
             let shown = dir.shown_dir().and_then(|dir| view.lookup(dir.ino, name).ok());
-            let deleted = dir.dirs.iter().flat_map(|dir| view.remains(*dir, Some(name))).collect();
+            let deleted = dir.dirs.iter().flat_map(|dir| view.restorable(*dir, Some(name))).collect();
             let spot = Self::new(caller, view, shown, deleted);
             if spot.shown.is_none() && spot.deleted.is_empty() {
                 return Err(CallError::NotFound.into());
@@ -89,21 +89,30 @@ impl Spot {
     }
 
     /// Those of the files here that the caller may know of, newest first.
-    pub fn versions(&self, caller: &Caller, view: &View) -> Vec<PastVersion> {
+    pub fn versions(&self, caller: &Caller, view: &View) -> impl Iterator<Item = PastVersion> {
+        self.versions_of_last(usize::MAX, caller, view)
+    }
+
+    /// Likewise, of the file that is shown and so many earlier `holders` of its name.
+    fn versions_of_last(
+        &self,
+        holders: usize,
+        caller: &Caller,
+        view: &View,
+    ) -> impl Iterator<Item = PastVersion> {
         let shown = self.shown_lines(caller, view).into_iter();
         let deleted = self.deleted.iter().filter(|remains| !remains.branch.head.body.is_directory());
-        let lines = shown.chain(deleted.map(|remains| remains.seen).take(MAX_HOLDERS));
+        let lines = shown.chain(deleted.map(|remains| remains.seen).take(holders));
         let mut listed = HashSet::new();
         lines
             .flat_map(|seen| view.versions(seen, caller.as_reader()))
-            .filter(|past| listed.insert(past.version.id))
-            .collect()
+            .filter(move |past| listed.insert(past.version.id))
     }
 
     /// The deleted file that `past` is a version of, unless it is one of the file that is shown.
     pub fn deleted_with(&self, caller: &Caller, view: &View, past: &PastVersion) -> Option<&Remains> {
         let has_it =
-            |seen| view.versions(seen, caller.as_reader()).iter().any(|it| it.version.id == past.version.id);
+            |seen| view.versions(seen, caller.as_reader()).any(|it| it.version.id == past.version.id);
         if self.shown_lines(caller, view).into_iter().any(has_it) {
             return None;
         }
@@ -112,7 +121,7 @@ impl Spot {
 
     /// The version with this id, if the caller may have its bytes.
     pub fn version(&self, caller: &Caller, view: &View, id: &str) -> Result<PastVersion, String> {
-        let past = self.versions(caller, view).into_iter().find(|past| short_id(&past.version.id) == id);
+        let past = self.versions(caller, view).find(|past| short_id(&past.version.id) == id);
         let past = past.ok_or_else(|| format!("it has no version {id}\nhint: see `hawser history`"))?;
         if past.is_readable {
             Ok(past)
@@ -142,7 +151,8 @@ impl Node {
             let moved_from = moved_to.as_ref().map(|_| spell(path));
             let path = moved_to.as_deref().unwrap_or(path);
             let spot = Spot::trail(caller, &view, path)?.pop().expect("a trail has the root");
-            let versions = spot.versions(caller, &view);
+            let versions =
+                Vec::from_iter(spot.versions_of_last(MAX_HOLDERS, caller, &view).take(MAX_VERSIONS));
             let is_closed = |item: &Item| match item.body {
                 Body::Directory => !caller.may_browse(&item.attrs),
                 _ => !caller.may_read(&item.attrs) && versions.is_empty(),
@@ -281,7 +291,7 @@ fn deleted_names(caller: &Caller, view: &View, spot: &Spot, who: &mut Who) -> (V
     let is_free = |name: &Name| spot.shown_dir().is_none_or(|dir| view.lookup(dir.ino, name).is_err());
     let (mut last, mut complete) = (BTreeMap::<Name, Remains>::new(), true);
     for remains in
-        spot.dirs.iter().flat_map(|dir| view.remains(*dir, None)).filter(|it| may_have(caller, view, it))
+        spot.dirs.iter().flat_map(|dir| view.restorable(*dir, None)).filter(|it| may_have(caller, view, it))
     {
         let name = remains.name().clone();
         if last.get(&name).map_or_else(|| is_free(&name), |other| other.order() < remains.order()) {

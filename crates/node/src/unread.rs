@@ -32,15 +32,17 @@ impl Node {
         Ok(block_in_place(|| {
             let (view, mut who, mut histories) = (rows.tree(), Who::default(), BTreeMap::new());
             records.sort_by_key(|it| Reverse(it.by.seconds));
+            let mut has_withheld = false;
             let mut listed = records.into_iter().filter_map(|Unread { version, by }| {
                 let path = path_in_history(&view, version)?;
                 path.get(..under.len()).filter(|start| is_same(&view, start, under))?;
                 let history = histories.entry(path.clone()).or_insert_with(|| {
                     let trail = Spot::trail(caller, &view, &path).ok()?;
                     let (file, above) = trail.split_last()?;
-                    above.iter().all(|dir| !dir.dirs.is_empty()).then(|| file.versions(caller, &view))
+                    let can_find = above.iter().skip(under.len()).all(|dir| !dir.dirs.is_empty());
+                    Some((can_find, Vec::from_iter(file.versions(caller, &view))))
                 });
-                let history = history.as_ref()?;
+                let (can_find, history) = history.as_ref()?;
                 let (past, first) = history
                     .iter()
                     .zip(first_saves(history))
@@ -50,12 +52,16 @@ impl Node {
                 };
                 if history.iter().any(is_back) {
                     return None;
+                } else if !can_find {
+                    // Its path is not theirs to learn, but nor may the list of their own records pass for whole.
+                    has_withheld |= [past.attrs.uid, past.version.by.uid, by.uid].contains(&caller.uid);
+                    return None;
                 }
                 let version = self.version_report(&view, past, first, &mut who);
                 Some(UnreadVersion { path: spell(&path), version, replaced: who.deed(&view, by) })
             });
             let versions = listed.by_ref().take(MAX_LISTED).collect();
-            UnreadReport { versions, complete: listed.next().is_none() }
+            UnreadReport { versions, complete: listed.next().is_none() && !has_withheld }
         }))
     }
 }

@@ -43,12 +43,17 @@ pub(crate) enum What {
         from: Place,
         to: Place,
     },
+    /// A conflict copy's name has become its own, because of what was done to the file that it was a copy of.
+    Pinned {
+        from: Place,
+        to: Place,
+    },
     Deleted,
     /// With what undoes it, if this site knows that.
     Attributes(Option<Vec<AttrChange>>),
 }
 
-/// The changes to a path and all beneath it since some time, newest first.
+/// The changes to a path and all beneath it since some time, the last to be applied first.
 pub struct Changes {
     pub(crate) list: Vec<Change>,
     pub(crate) path: Vec<Name>,
@@ -70,7 +75,7 @@ impl Changes {
         let partners = path.last().into_iter().flat_map(partners_of);
         let partners: HashSet<_> = partners.flat_map(|name| departures.holders(view, &dirs, &name)).collect();
 
-        let (mut list, mut beneath) = (Vec::new(), HashMap::new());
+        let (mut list, mut beneath, commit_of) = (Vec::new(), HashMap::new(), log.commit_numbers());
         for (entry, time) in entries().take_while(|_| !holders.is_empty()) {
             for (index, op) in entry.ops.iter().enumerate() {
                 let id = op.seen.object;
@@ -86,19 +91,16 @@ impl Changes {
                     || parents.any(has_been_beneath)
                 {
                     let by = Stamp { site: entry.id.origin.site, uid: entry.uid, seconds: time.parts().0 };
-                    list.push(Change {
-                        order: (entry.lamport, entry.id.origin, index),
-                        by,
-                        seen: op.seen,
-                        what,
-                    });
+                    let order = (entry.lamport, entry.id.origin, index);
+                    list.push((commit_of(entry.id), Change { order, by, seen: op.seen, what }));
                 }
             }
             if list.len() > MAX_CHANGES {
                 return Err(Error::TooMany);
             }
         }
-        list.sort_unstable_by_key(|change| std::cmp::Reverse(change.order));
+        list.sort_unstable_by_key(|(commit, change)| std::cmp::Reverse((*commit, change.order)));
+        let list = list.into_iter().map(|(_, change)| change).collect();
         Ok(Self { list, path: path.to_vec(), since, holders })
     }
 
@@ -126,6 +128,7 @@ impl What {
             Action::Move { from, to, pin: false, .. } if from != to => {
                 Self::Moved { from: from.clone(), to: to.clone() }
             }
+            Action::Move { from, to, pin: true, .. } => Self::Pinned { from: from.clone(), to: to.clone() },
             Action::Delete { .. } => Self::Deleted,
             action if action.changes_attributes() => Self::Attributes(log.former_attributes(entry, index)),
             _ => return None,

@@ -89,6 +89,7 @@ impl Teller<'_> {
             What::Saved(_) => Verb::Saved,
             What::Moved { .. } if before.place == after.place => return None,
             What::Moved { .. } => Verb::Moved(path_after),
+            What::Pinned { .. } => return None,
             What::Deleted => Verb::Deleted,
             What::Attributes(former) => Verb::Altered(former.clone().unwrap_or_default()),
         };

@@ -6,10 +6,11 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use hawser_model::{AttrChange, Attrs, Barriers, Body, Name, ObjectId, Place, Seen, VersionId};
+use hawser_model::{AttrChange, Attrs, Barrier, Barriers, Body, Name, ObjectId, Place, Seen, VersionId};
 use hawser_tree::{Branch, Item, Object, Reader, Stamp, Version, View};
 
 use crate::changes::{Change, Changes, What};
+use crate::route::is_set_aside;
 
 const SEARCH: u16 = 0o1;
 const BROWSE: u16 = 0o5;
@@ -38,6 +39,8 @@ pub(crate) struct Rewound {
     has_kept_change: bool,
     stays_deleted: bool,
     kept_fields: Vec<AttrChange>,
+    /// What has been undone of attributes, by the version that each change named.
+    undone_fields: Vec<(Seen, Vec<AttrChange>)>,
 }
 
 /// The logged tree, with some of its changes undone.
@@ -52,7 +55,9 @@ impl Changes {
     pub fn undo<'a>(&'a self, view: &'a View<'a>, is_undone: impl Fn(Stamp) -> bool) -> Rewind<'a> {
         let mut rewind = Rewind::new(view, self);
         for change in &self.list {
-            rewind.pass(change, is_undone(change.by));
+            // That is half a step of a restore, which may have been interrupted.
+            let is_passing = matches!(&change.what, What::Moved { from, to } if is_set_aside(from, to));
+            rewind.pass(change, is_passing || is_undone(change.by));
         }
         rewind
     }
@@ -88,6 +93,7 @@ impl<'a> Rewind<'a> {
         match (&change.what, is_undone) {
             (What::Saved(version), true) => rewound.undo_save(self.view, &object, change.seen, *version),
             (_, true) => rewound.undo(change),
+            (What::Pinned { .. }, false) => {}
             (what, false) => rewound.keep(what),
         }
     }
@@ -127,6 +133,12 @@ impl<'a> Rewind<'a> {
     /// What keeps people out of a directory.
     pub(crate) fn barriers(&self, dir: ObjectId) -> Barriers {
         self.lineage(dir).into_iter().flatten().filter_map(|(_, state)| state.attrs.barrier()).collect()
+    }
+
+    /// Those of them that work in it relies on.
+    pub(crate) fn barriers_needed(&self, dir: ObjectId) -> Barriers {
+        let lineage = self.lineage(dir).unwrap_or_default();
+        &self.barriers(dir) - &Barrier::idle_along(lineage.iter().rev().map(|(_, state)| &state.attrs))
     }
 
     /// A directory's path, and whether `reader` could list it, both at this point and now. On the way to the path that they have
@@ -186,6 +198,7 @@ impl Rewound {
             has_kept_change: false,
             stays_deleted: false,
             kept_fields: Vec::new(),
+            undone_fields: Vec::new(),
         }
     }
 
@@ -198,7 +211,7 @@ impl Rewound {
                 self.kept_fields.extend_from_slice(fields);
             }
             What::Made | What::Saved(_) | What::Moved { .. } => self.has_moved_on = true,
-            What::Attributes(None) => {}
+            What::Attributes(None) | What::Pinned { .. } => {}
         }
     }
 
@@ -208,10 +221,13 @@ impl Rewound {
             What::Made => state.exists &= self.has_kept_change,
             What::Deleted => state.exists |= !self.stays_deleted,
             // Otherwise the move has lost to another, or a later one is kept.
-            What::Moved { from, to } if state.place == *to => state.place = from.clone(),
-            What::Moved { .. } | What::Saved(_) => {}
+            What::Moved { from, to } | What::Pinned { from, to } if state.place == *to => {
+                state.place = from.clone()
+            }
+            What::Moved { .. } | What::Pinned { .. } | What::Saved(_) => {}
             What::Attributes(None) => self.has_unknown_attrs = true,
             What::Attributes(Some(former)) => {
+                self.undone_fields.push((change.seen, former.clone()));
                 for field in
                     former.iter().filter(|it| !self.kept_fields.iter().any(|kept| kept.is_of_same_field(it)))
                 {
@@ -233,7 +249,12 @@ impl Rewound {
         }
         // A save that began a conflict copy is that copy's making.
         state.exists &= base.branch == saved.branch || self.has_kept_change;
-        let had = object.attrs_of(&base);
+        // A site that had not seen the save may have changed the attributes of its base afterwards.
+        let mut had = object.attrs_of(&base);
+        self.undone_fields.retain(|(named, _)| {
+            view.find(object, *named).is_some_and(|it| object.descends(base.position(), it.position()))
+        });
+        self.undone_fields.iter().for_each(|(_, former)| _ = had.apply_all(former));
         let is_unknown = std::mem::take(&mut self.has_unknown_attrs);
         state.attrs =
             if self.kept_fields.is_empty() || is_unknown { had } else { state.attrs.no_wider_than(&had) };

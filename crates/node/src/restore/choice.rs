@@ -42,7 +42,7 @@ impl Line {
     pub fn before_removal(view: &View, dirs: &[ObjectId], last: &Remains) -> Self {
         let (mut dirs, mut deletes) = (dirs.to_vec(), BTreeSet::new());
         while let Some(dir) = dirs.pop() {
-            for remains in view.remains(dir, None) {
+            for remains in view.restorable(dir, None) {
                 let is_theirs = (remains.by.site, remains.by.uid) == (last.by.site, last.by.uid);
                 deletes.extend(is_theirs.then(|| (removed_at(&remains), remains.by.seconds)));
                 dirs.extend(is_directory(&remains).then_some(remains.seen.object));
@@ -82,6 +82,8 @@ pub(super) struct Contents {
     pub deleted_dirs: Vec<Remains>,
     pub shown_dirs: Vec<(Name, Item)>,
     pub left_out: Vec<(Name, &'static str)>,
+    /// More is left out, of which the caller may not know the names.
+    pub has_hidden: bool,
 }
 
 /// What has been deleted from `dir` and from its `predecessors`.
@@ -102,11 +104,15 @@ pub(super) fn contents(
     // Not even the name of what was deleted while the directory was closed to the caller.
     let is_known = |it: &Remains| {
         let Branch { head, attrs, place, .. } = &it.branch;
-        line.admits(it) && view.was_within_reach(head, attrs, place.parent, caller.as_reader())
+        view.was_within_reach(head, attrs, place.parent, caller.as_reader())
     };
     let mut by_name = BTreeMap::<Vec<u8>, Vec<Remains>>::new();
-    for remains in sources.iter().flat_map(|dir| view.remains(*dir, None)).filter(is_known) {
-        by_name.entry(key(remains.name())).or_default().push(remains);
+    for remains in sources.iter().flat_map(|dir| view.restorable(*dir, None)).filter(|it| line.admits(it)) {
+        if is_known(&remains) {
+            by_name.entry(key(remains.name())).or_default().push(remains);
+        } else if caller.may_add_to(&dir.attrs) && concerns(caller, &remains) {
+            contents.has_hidden |= view.lookup(dir.ino, remains.name()).is_err();
+        }
     }
     let mut spoken_for: HashSet<_> = by_name.keys().cloned().collect();
 
@@ -158,7 +164,7 @@ pub(super) fn contents(
             Ok(shown) if !matches!(shown.body, Body::File(_)) => false,
             Ok(shown) => {
                 // It has stayed, or has been restored already.
-                let deleted = sources.iter().flat_map(|dir| view.remains(*dir, Some(&database)));
+                let deleted = sources.iter().flat_map(|dir| view.restorable(*dir, Some(&database)));
                 let past = view.branch_of(shown.seen).into_iter().chain(deleted.map(|it| it.branch));
                 let mut same = past.filter(|it| it.head.body == shown.body);
                 view.is_locked(shown.ino) || !same.any(|it| is_log_of(log, &it))
@@ -170,6 +176,13 @@ pub(super) fn contents(
     let dirs = view.list_all(dir.ino).filter(|listed| listed.kind == Kind::Directory);
     contents.shown_dirs.extend(dirs.filter_map(|listed| Some((listed.name, view.stat(listed.ino).ok()?))));
     contents
+}
+
+/// Whether the caller deleted or owned something, or had more right to it than anybody has. A stranger is not even told that it existed.
+fn concerns(caller: &Caller, Remains { branch: Branch { attrs, .. }, by, .. }: &Remains) -> bool {
+    let has = |who: &Caller, right| attrs.grants(who.uid, &who.groups, right);
+    [by.uid, attrs.uid].contains(&caller.uid)
+        || [0o4, 0o2].into_iter().any(|right| has(caller, right) && !has(&Caller::ANYBODY, right))
 }
 
 /// Whether a deleted `log` and the last version of `database` were a pair. SQLite would write any other log over later commits.
@@ -193,14 +206,14 @@ fn is_log_of(log: &Remains, database: &Branch) -> bool {
 pub(super) fn date_of(view: &View, directory: &Remains) -> Time {
     let (id, head) = (directory.seen.object, &directory.branch.head);
     let dated = view.dated_at(id).unwrap_or(head.lamport);
-    let later = view.remains(id, None).map(|it| it.branch.arrival).filter(|it| it.lamport > dated);
+    let later = view.restorable(id, None).map(|it| it.branch.arrival).filter(|it| it.lamport > dated);
     later.map(|it| Time::from_parts(it.by.seconds, 0)).max().unwrap_or(head.mtime)
 }
 
 /// Whether `dir` is a new directory with nothing in it but what `old` had, as a restore makes it, or leaves it if interrupted.
 pub(super) fn is_remake(view: &View, dir: &Item, old: &Remains) -> bool {
     let was_in_old = |listed: Listed| {
-        let mut gone = view.remains(old.seen.object, Some(&listed.name));
+        let mut gone = view.restorable(old.seen.object, Some(&listed.name));
         view.stat(listed.ino).is_ok_and(|item| gone.any(|it| it.branch.head.body == item.body))
     };
     dir.seen.object != old.seen.object && view.list_all(dir.ino).all(was_in_old)
@@ -275,10 +288,7 @@ fn has_held(caller: &Caller, view: &View, item: &Item, file: &Remains) -> bool {
     };
     is_it(&item.body, &item.attrs)
         || item.seen.object != file.seen.object
-            && view
-                .versions(item.seen, caller.as_reader())
-                .iter()
-                .any(|past| is_it(&past.version.body, &past.attrs))
+            && view.versions(item.seen, caller.as_reader()).any(|past| is_it(&past.version.body, &past.attrs))
 }
 
 /// Other names for it, which are the same at every site and on every run.

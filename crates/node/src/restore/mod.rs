@@ -6,6 +6,7 @@
 //! A path only says where to look. What is found there goes back into the directory that it was deleted from, or into one
 //! with the same access, and never into just any that has the name now.
 
+mod bytes;
 mod choice;
 mod steps;
 pub(crate) mod to_time;
@@ -15,7 +16,9 @@ use std::time::{Duration, SystemTime};
 
 use hawser_content::Purpose;
 use hawser_model::{AttrChange, Attrs, Body, Name, ObjectId, Special, Time};
-use hawser_tree::{At, Call, Companion, Imported, Ino, Item, PastVersion, Plan, Remains, View};
+use hawser_tree::{
+    At, Call, Companion, Imported, Ino, Item, PastVersion, Plan, Remains, UNFINISHED_XATTR, View,
+};
 use hawser_wan::Waiting;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -223,8 +226,9 @@ impl Restorer<'_> {
             None => None,
         };
         let in_place = is_as_private && claim.as_ref().is_none_or(Option::is_some);
+        let mut is_altered = false;
         if let (Body::File(_), Body::File(content), true) = (&shown.body, &version.body, in_place) {
-            let changes = self.caller.toll_for_writing(&shown.attrs);
+            let changes = self.changes_with_bytes(&shown.attrs, &attrs);
             plan.calls.push(Call::overwrite(shown.ino, *content, mtime));
             plan.calls.extend((!changes.is_empty()).then_some(Call::SetAttrs {
                 ino: shown.ino,
@@ -233,8 +237,12 @@ impl Restorer<'_> {
             }));
         } else {
             let dir = self.read(|view| view.stat(at.dir)).map_err(|error| error.to_string())?;
+            let are_files = matches!((&shown.body, &version.body), (Body::File(_), Body::File(_)));
+            let attrs = if are_files { within(attrs, &shown.attrs) } else { attrs };
             let thing = Imported { name: at.name.clone(), body: version.body.clone(), mtime, attrs };
-            plan.goods.push((at.dir, self.as_callers(&dir, thing)?));
+            let thing = self.as_callers(&dir, thing)?;
+            is_altered = !thing.attrs.same_access(&shown.attrs);
+            plan.goods.push((at.dir, thing));
             plan.calls.push(Call::Unlink(at, None));
         }
         if !self.read(|view| self.caller.may_call(view, &plan.calls[0])) {
@@ -243,7 +251,17 @@ impl Restorer<'_> {
         let _pin = self.recall(&version.body).await?;
         self.secure_and_carry_out(plan, [&version.body]).await?;
         self.report.restored += 1;
+        self.report.altered.extend(is_altered.then(|| self.report.path.clone()));
         Ok(())
+    }
+
+    /// What changes in a file with `present` attributes when it is given the bytes of a version with `old` ones.
+    fn changes_with_bytes(&self, present: &Attrs, old: &Attrs) -> Vec<AttrChange> {
+        let (mut changes, mark) = (self.caller.toll_for_writing(present), old.xattrs.get(UNFINISHED_XATTR));
+        if mark != present.xattrs.get(UNFINISHED_XATTR) {
+            changes.push(AttrChange::Xattr { name: UNFINISHED_XATTR.into(), value: mark.cloned() });
+        }
+        changes
     }
 
     /// Brings back the deleted directories above `thing`, which is at the end of `trail`, and returns the one to put it in.
@@ -303,7 +321,7 @@ impl Restorer<'_> {
     /// Puts back all beneath these directories that was deleted after `line`.
     async fn refill(&mut self, mut pending: Vec<Target>, line: &Line) -> Result<(), String> {
         while let Some(target) = pending.pop() {
-            let Contents { files, deleted_dirs, shown_dirs, left_out } =
+            let Contents { files, deleted_dirs, shown_dirs, left_out, has_hidden } =
                 self.read(|view| contents(self.caller, view, &target.dir, &target.predecessors, line));
             left_out.iter().for_each(|(name, excuse)| self.leave_out(&target.path_of(name), excuse));
             for files in files.chunks(FILES_AT_ONCE) {
@@ -320,6 +338,9 @@ impl Restorer<'_> {
                         None => {}
                     }
                 }
+            }
+            if has_hidden {
+                self.leave_out(&target.path, &hawser_past::Excuse::Hidden.to_string());
             }
             let mut inner = BTreeMap::new();
             for (name, dir) in shown_dirs {
@@ -397,11 +418,6 @@ impl Restorer<'_> {
         })
     }
 
-    async fn recall(&self, body: &Body) -> Result<Option<hawser_content::Pin>, String> {
-        let Some(content) = body.bytes_apart() else { return Ok(None) };
-        self.node.wan.recall(content, self.progress).await.map(Some).map_err(|error| error.to_string())
-    }
-
     async fn secure_and_carry_out(
         &self,
         plan: Plan,
@@ -436,8 +452,14 @@ fn has_just_gone(view: &View, trail: &[Spot], path: &[Name]) -> bool {
 /// Whether all who may read a file with `new` could read one with `old`.
 fn admits_no_more(new: &Attrs, old: &Attrs) -> bool {
     let is_for_all = old.mode & 0o444 == 0o444 && old.acl().is_none();
-    is_for_all
-        || new.mode & 0o044 & !old.mode == 0 && Attrs { mode: old.mode, ..new.clone() }.same_access(old)
+    is_for_all || new.uid == old.uid && old.admits_all_of(new, 0o4)
+}
+
+/// The `old` attributes, cut down to give nobody a right to read or write that the `present` ones withhold.
+fn within(old: Attrs, present: &Attrs) -> Attrs {
+    let modes = [old.mode, old.mode & (present.mode | !0o066)].map(|mode| Attrs { mode, ..old.clone() });
+    let fits = |attrs: &Attrs| [0o4, 0o2].into_iter().all(|right| present.admits_all_of(attrs, right));
+    modes.into_iter().find(fits).unwrap_or(Attrs { mode: old.mode & !0o077, ..old })
 }
 
 /// Whether a file has a write-ahead log or a journal with anything in it.

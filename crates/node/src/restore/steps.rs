@@ -2,17 +2,19 @@
 //!
 //! Invariant: steps share a batch only if they have no name in common, and none changes a directory that another relies on.
 
+use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::time::SystemTime;
 
-use hawser_model::{AttrChange, Attrs, Body, Name};
-use hawser_past::{Excuse, Folder, Put, Removal};
+use hawser_model::{AttrChange, Attrs, Barrier, Barriers, Body, Name};
+use hawser_past::{Excuse, Folder, Put, Removal, name_aside};
 use hawser_tree::{At, Call, Companion, Ino, Item, Plan, RenameMode, View};
 
 use super::{DENIED, HAS_LOG, LOCKED, Restorer, WRITING, admits_no_more, has_log};
 
 const CHANGED: &str = "somebody has just changed it";
 const NO_FOLDER: &str = "its directory was not restored";
+const STAYS_OPEN: &str = "the directory that protected it has not been closed again";
 const TAKEN: &str = "its name is in use";
 
 #[derive(Clone, Copy)]
@@ -28,11 +30,15 @@ pub(super) struct Progress {
     pub made: HashMap<usize, Ino>,
     /// What a later step is to move or remove, and so may be put aside if it is in the way.
     pub leaving: HashSet<Ino>,
+    /// The barriers that the directories which it has made stand for. They are the caller's now, and admit nobody new.
+    pub stand_ins: HashMap<Ino, Barrier>,
 }
 
 /// The calls of one step or more.
 #[derive(Default)]
 pub(super) struct Batch {
+    /// What sets things aside is logged first. With what follows, it would be taken for an editor's save with a backup.
+    pub clearing: Plan,
     pub plan: Plan,
     pub steps: usize,
     names: HashSet<(Ino, Vec<u8>)>,
@@ -62,6 +68,14 @@ impl<'a> Step<'a> {
 }
 
 impl Progress {
+    /// What keeps people out of a directory now.
+    fn barriers(&self, view: &View, dir: Ino) -> Barriers {
+        let above = std::iter::successors(Some(dir), |dir| Some(view.locate(*dir)?.dir));
+        let own =
+            |dir| [view.stat(dir).ok().and_then(|it| it.attrs.barrier()), self.stand_ins.get(&dir).copied()];
+        above.flat_map(own).flatten().collect()
+    }
+
     pub fn find(&self, folder: Folder) -> Option<Ino> {
         match folder {
             Folder::Shown(dir) => Some(dir),
@@ -78,10 +92,12 @@ impl Batch {
         {
             return false;
         }
-        self.plan.premises.extend(next.plan.premises);
-        self.plan.unlocked.extend(next.plan.unlocked);
-        self.plan.calls.extend(next.plan.calls);
-        self.plan.goods.extend(next.plan.goods);
+        for (plan, next) in [(&mut self.clearing, next.clearing), (&mut self.plan, next.plan)] {
+            plan.premises.extend(next.premises);
+            plan.unlocked.extend(next.unlocked);
+            plan.calls.extend(next.calls);
+            plan.goods.extend(next.goods);
+        }
         self.names.extend(next.names);
         (self.steps, self.changes_directory) = (self.steps + 1, next.changes_directory);
         true
@@ -113,6 +129,18 @@ impl Restorer<'_> {
         };
 
         let dir = progress.find(put.folder).and_then(|dir| view.stat(dir).ok()).ok_or(NO_FOLDER)?;
+        let mut put = Cow::Borrowed(put);
+        if !put.relies_on.is_empty() && !put.relies_on.is_subset(&progress.barriers(view, dir.ino)) {
+            let opens_up = |it: &Item| {
+                at.as_ref().is_some_and(|at| at.dir != dir.ino)
+                    || ![0o4, 0o1].into_iter().all(|right| it.attrs.admits_all_of(&put.thing.attrs, right))
+            };
+            if step.new_body().is_some() {
+                put.to_mut().thing.attrs.mode &= !0o077;
+            } else if subject.as_ref().is_some_and(opens_up) {
+                return Err(STAYS_OPEN.into());
+            }
+        }
         let to = match &at {
             Some(at) if !put.moves => at.clone(),
             _ => At { dir: dir.ino, name: put.thing.name.clone() },
@@ -123,7 +151,7 @@ impl Restorer<'_> {
         if matches!(put.thing.body, Body::File(_)) && (put.moves || step.new_body().is_some()) {
             hold_database(view, &to, put.database.as_ref(), unsaved, &mut batch)?;
         }
-        let in_place = subject.as_ref().and_then(|item| self.calls_in_place(item, put, is_running));
+        let in_place = subject.as_ref().and_then(|item| self.calls_in_place(item, &put, is_running));
         match (in_place, at) {
             (Some(calls), at) => {
                 let renaming = at.filter(|at| *at != to).map(|from| rename(view, from, to));
@@ -156,10 +184,13 @@ impl Restorer<'_> {
         if !progress.leaving.contains(&there.ino) {
             return Err(TAKEN.into());
         }
-        hold(view, &there, &HashSet::new(), batch)?;
-        let name = Name::new(format!("{:.50} (set aside {})", at.name.to_string(), there.ino.0));
-        let aside = At { dir: at.dir, name: name.map_err(|error| error.to_string())? };
-        self.push(view, batch, rename(view, at.clone(), aside))
+        let (mut first, aside) =
+            (Batch::default(), At { dir: at.dir, name: name_aside(&at.name, there.ino) });
+        hold(view, &there, &HashSet::new(), &mut first)?;
+        self.push(view, &mut first, rename(view, at.clone(), aside))?;
+        (batch.clearing, batch.changes_directory) =
+            (first.plan, batch.changes_directory || first.changes_directory);
+        Ok(())
     }
 
     /// `None` if it has to be made anew instead.
@@ -185,7 +216,7 @@ impl Restorer<'_> {
                 *content,
                 if is_owner { thing.mtime } else { SystemTime::now().into() },
             ));
-            changes.splice(..0, self.caller.toll_for_writing(&item.attrs));
+            changes.splice(..0, self.changes_with_bytes(&item.attrs, &thing.attrs));
         } else if is_owner && now.as_ref().is_some_and(|(found, _)| found.mtime != thing.mtime) {
             changes.push(AttrChange::Mtime(thing.mtime));
         }

@@ -201,7 +201,7 @@ impl Restorer<'_> {
         let moving =
             route.puts.iter().filter(|put| put.moves).flat_map(|put| &put.now).map(|(item, _)| item.ino);
         let leaving = moving.chain(route.removals.iter().map(|it| it.item.ino)).collect();
-        let mut progress = Progress { made: HashMap::new(), leaving };
+        let mut progress = Progress { made: HashMap::new(), leaving, stand_ins: HashMap::new() };
 
         // Steps go together, unless that has just been refused: then each goes alone, to find the one at fault.
         let (mut done, mut alone_until) = (0, 0);
@@ -251,6 +251,10 @@ impl Restorer<'_> {
         let contents = Vec::from_iter(steps.iter().filter_map(|step| step.new_body()?.bytes_apart()));
         let carry_out = async {
             self.node.site.secure_all(&contents, Purpose::Save).await.map_err(|error| error.to_string())?;
+            if !batch.clearing.calls.is_empty() {
+                batch.clearing.premises.extend(batch.plan.premises.iter().cloned());
+                self.node.carry_out(self.caller, Plan { is_final: true, ..batch.clearing }).await?;
+            }
             self.node.carry_out(self.caller, Plan { is_final: true, ..batch.plan }).await
         };
         let outcome = carry_out.await;
@@ -278,6 +282,9 @@ impl Restorer<'_> {
             && self.report.altered.len() < super::MAX_EXCUSES
         {
             self.report.altered.push(spell(&put.path));
+        }
+        if put.now.is_none() && item.body.is_directory() {
+            progress.stand_ins.extend(put.thing.attrs.barrier().map(|barrier| (item.ino, barrier)));
         }
         let is_dated = put.now.as_ref().is_none_or(|(found, _)| found.mtime != put.thing.mtime);
         if is_dated && item.body.is_directory() && self.owns(&item.attrs) {

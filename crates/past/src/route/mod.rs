@@ -3,8 +3,21 @@
 mod databases;
 mod planner;
 
-use hawser_model::{Body, Name};
+use hawser_model::{Barriers, Body, Name, Place};
 use hawser_tree::{Imported, Ino, Item};
+
+/// The name that something has while it is in the way of another step, until its own.
+pub fn name_aside(name: &Name, ino: Ino) -> Name {
+    let aside = format!("{:.50} (set aside {})", name.to_string(), ino.0);
+    Name::new(aside).expect("fifty characters of a name leave room for the rest")
+}
+
+/// Whether a move is to a [`name_aside`].
+pub(crate) fn is_set_aside(from: &Place, to: &Place) -> bool {
+    let name = to.name.to_string();
+    let number = name.strip_suffix(')').and_then(|it| it.rsplit(' ').next()?.parse().ok());
+    from.parent == to.parent && number.is_some_and(|it| name_aside(&from.name, Ino(it)) == to.name)
+}
 
 /// A directory that something is to be in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -32,6 +45,8 @@ pub struct Put {
     pub is_beside: bool,
     /// It is for its owner alone, since the directory that protected it no longer does.
     pub is_narrowed: bool,
+    /// What protected it, and is to be above it again. An earlier step that was to see to that may have failed.
+    pub relies_on: Barriers,
     /// If it is named like a database's log: the one version of that database which it may be put beside.
     pub database: Option<Body>,
 }

@@ -71,6 +71,7 @@ impl<'a> Rewind<'a> {
                 planner.surplus.insert(item.ino, item.clone());
             }
         }
+        wanted.extend(planner.heirs(&wanted, &top));
         wanted.retain(|it| it.state.exists);
         wanted.sort_by(|a, b| a.path.cmp(&b.path).then_with(|| self.rank(a.line).cmp(&self.rank(b.line))));
         let (directories, mut files) =
@@ -130,11 +131,10 @@ impl<'a> Rewind<'a> {
 
     /// Of the lines that want one name, the least gets it, as in the tree.
     fn rank(&self, line: Line) -> impl Ord + use<> {
-        let is_copy = |it: Item| self.view.locate(it.ino).is_some_and(|at| at.name != it.place.name);
         let claim = self
             .branch(line)
             .map(|it| (!it.head.body.is_directory(), Reverse(it.head.claim), it.arrival.rank()));
-        (self.shown(line).is_some_and(is_copy), line.1, claim)
+        (self.shown(line).is_some_and(|it| it.is_copy), line.1, claim)
     }
 
     /// The directories above some of the lines that changes have named.
@@ -270,10 +270,41 @@ impl<'a> Planner<'a> {
         Some(Wanted { line, state, path, shown })
     }
 
+    /// The conflict copies that need no step of their own, but may get the name that something in `wanted` leaves.
+    fn heirs(&mut self, wanted: &[Wanted], top: &[Name]) -> Vec<Wanted> {
+        let (rewind, view) = (self.rewind, self.view);
+        let mut known: HashSet<Line> = wanted.iter().map(|it| it.line).collect();
+        let leavers = wanted.iter().flat_map(|it| &it.shown).filter(|it| self.frees_its_name(it.ino));
+        let copies =
+            leavers.flat_map(|it| view.locate(it.ino)).flat_map(|at| view.copies_of(at.dir, &at.name));
+        let copies = Vec::from_iter(copies.flatten());
+        let as_wanted = |(name, item): (Name, Item)| {
+            let line = rewind.lines_of(&item).into_iter().flatten().find(|it| known.insert(*it))?;
+            let state = State::of(&rewind.branch(line)?);
+            let (path, is_known) = self.path(line.0, &state)?;
+            let is_unchanged = rewind.state(line)? == state && item.body == state.version.body;
+            let is_heir =
+                is_known && is_unchanged && name != state.place.name && rewind.starts_with(&path, top);
+            is_heir.then_some(Wanted { line, state, path, shown: Some(item) })
+        };
+        copies.into_iter().filter_map(as_wanted).collect()
+    }
+
+    fn frees_its_name(&self, ino: Ino) -> bool {
+        self.leaving.contains(&ino) || self.surplus.contains_key(&ino)
+    }
+
+    /// Whether a name has not been given out, and whatever has it now is to leave it.
+    fn is_to_be_had(&self, folder: Folder, name: &Name) -> bool {
+        let stays = |dir| self.view.lookup(dir, name).is_ok_and(|there| !self.frees_its_name(there.ino));
+        !self.taken.contains_key(&self.key(folder, name))
+            && !matches!(folder, Folder::Shown(dir) if stays(dir))
+    }
+
     /// Whether a move between these directories takes away something that keeps people out now.
     fn opens_up(&self, from: ObjectId, to: ObjectId) -> bool {
         let present = Rewind::new(self.view, self.rewind.changes);
-        from != to && !present.barriers(from).is_subset(&present.barriers(to))
+        from != to && !present.barriers_needed(from).is_subset(&present.barriers(to))
     }
 
     /// Whether the reader may be told where something is now.
@@ -290,8 +321,7 @@ impl<'a> Planner<'a> {
         let is_readable = |it: hawser_tree::PastVersion| it.version.id == seen.version && it.is_readable;
         reader.uid == 0
             || could_read
-                && (state.version.body.is_directory()
-                    || self.view.versions(seen, reader).into_iter().any(is_readable))
+                && (state.version.body.is_directory() || self.view.versions(seen, reader).any(is_readable))
     }
 
     /// What stands for a directory. One that has been deleted outside the path comes back for the sake of what was in it.
@@ -373,7 +403,12 @@ impl<'a> Planner<'a> {
             self.view.locate(it.ino).is_none_or(|at| (Folder::Shown(at.dir), &at.name) == (folder, &name))
         };
         let moves = item.as_ref().is_some_and(|it| !is_at_home(it));
-        let mut attrs = if has_bytes { attrs.clone() } else { self.attrs_for_old_bytes(&wanted, folder) };
+        let (lay_behind, standing, mut attrs) =
+            (self.lay_behind(&wanted.state), self.standing(folder), attrs.clone());
+        // What lay behind a closed directory comes back for its owner alone, unless the like will be above it.
+        if !has_bytes && !lay_behind.is_subset(&standing) {
+            attrs.mode &= !0o077;
+        }
         let is_narrowed = attrs != wanted.state.attrs;
         if version.body.is_directory() {
             if let Some(item) = &item {
@@ -402,12 +437,23 @@ impl<'a> Planner<'a> {
         path.last_mut().into_iter().for_each(|last| *last = name.clone());
         let now = item.map(|item| (item.clone(), self.view.path(item.ino).unwrap_or_default()));
         let thing = Imported { name, body: version.body.clone(), mtime, attrs };
-        self.route.puts.push(Put { now, folder, thing, path, moves, is_beside, is_narrowed, database });
+        let relies_on = &lay_behind & &standing;
+        self.route.puts.push(Put {
+            now,
+            folder,
+            thing,
+            path,
+            moves,
+            is_beside,
+            is_narrowed,
+            relies_on,
+            database,
+        });
         Some(own)
     }
 
-    /// What lay behind a closed directory comes back for its owner alone, unless the like will be above it in `folder`.
-    fn attrs_for_old_bytes(&self, Wanted { state, .. }: &Wanted, folder: Folder) -> Attrs {
+    /// What will keep people out of `folder`, if all steps so far are taken.
+    fn standing(&self, folder: Folder) -> Barriers {
         let mut next = Some(folder);
         let above = std::iter::from_fn(|| {
             let (attrs, parent) = self.placed.get(&next?).cloned().or_else(|| {
@@ -417,10 +463,15 @@ impl<'a> Planner<'a> {
             next = parent;
             Some(attrs)
         });
-        let standing = Barriers::from_iter(above.take(MAX_DEPTH).filter_map(|it| it.barrier()));
-        let lay_behind = &self.rewind.barriers(state.place.parent) | &state.version.confined_to;
-        let is_exposed = !lay_behind.is_subset(&standing) && !matches!(state.version.body, Body::Symlink(_));
-        Attrs { mode: state.attrs.mode & if is_exposed { !0o077 } else { !0 }, ..state.attrs.clone() }
+        above.take(MAX_DEPTH).filter_map(|it| it.barrier()).collect()
+    }
+
+    /// What protected something. A symbolic link has no mode that could take their place.
+    fn lay_behind(&self, state: &State) -> Barriers {
+        match state.version.body {
+            Body::Symlink(_) => Barriers::new(),
+            _ => &self.rewind.barriers_needed(state.place.parent) | &state.version.confined_to,
+        }
     }
 
     /// The log knows a directory's date only where somebody has set it.
@@ -437,9 +488,21 @@ impl<'a> Planner<'a> {
     }
 
     /// Its own name if that can be had, and otherwise one like a conflict copy's.
-    fn name_for(&self, Wanted { state, shown, .. }: &Wanted, folder: Folder) -> Seat {
+    fn name_for(&self, Wanted { line, state, shown, .. }: &Wanted, folder: Folder) -> Seat {
         let State { place, version, attrs, .. } = state;
-        if let Some(item) = shown.as_ref().filter(|it| it.place == *place) {
+        let pinned_from = self.rewind.branch(*line).and_then(|it| it.pinned_from);
+        let is_in_place = |it: &&Item| {
+            it.place == *place || it.place.parent == place.parent && pinned_from.as_ref() == Some(&place.name)
+        };
+        // A conflict copy stays one, unless the name can be had.
+        let is_heir = |it: &Item| {
+            let has_got_it = |taken: &(_, _, Folder)| taken.2 == Folder::Shown(it.ino);
+            self.view.locate(it.ino).is_some_and(|at| at.name != place.name)
+                && it.is_copy
+                && (self.is_to_be_had(folder, &place.name)
+                    || self.taken.get(&self.key(folder, &place.name)).is_some_and(has_got_it))
+        };
+        if let Some(item) = shown.as_ref().filter(is_in_place).filter(|it| !is_heir(it)) {
             let name = self.view.locate(item.ino).map_or_else(|| place.name.clone(), |at| at.name);
             // What two sites have both made is shown as one, and needs one step.
             let own = Folder::Shown(item.ino);

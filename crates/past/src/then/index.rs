@@ -70,7 +70,7 @@ impl Index {
         self.first_second = Some(self.first_second.map_or(second, |first| first.min(second)));
         for (index, op) in entry.ops.iter().enumerate() {
             let is_mentioned = match &op.action {
-                Action::Move { from, to, pin: false, .. } => {
+                Action::Move { from, to, .. } => {
                     for place in [from, to] {
                         let key = (place.parent, self.hash(rules, &place.name));
                         self.passers.entry(key).or_default().insert(op.seen.object);

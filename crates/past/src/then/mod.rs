@@ -93,9 +93,8 @@ impl Then<'_> {
             return self.may_use_directory(former, reader, READ);
         }
         let seen = Seen { object: former.object, version: former.version.id };
-        let versions = self.view.versions(seen, reader);
         grants(&former.attrs, reader, READ)
-            && versions.iter().any(|it| it.version.id == seen.version && it.is_readable)
+            && self.view.versions(seen, reader).any(|it| it.version.id == seen.version && it.is_readable)
             && self.view.shown_after(seen).is_none_or(|ino| self.is_shown_open(ino, reader, READ))
     }
 
@@ -199,7 +198,7 @@ impl Then<'_> {
         }
         // A move is undone on whichever branch it has taken effect.
         let bears = |change: &&Change| {
-            matches!(change.what, What::Moved { .. })
+            matches!(change.what, What::Moved { .. } | What::Pinned { .. })
                 || view.find(object, change.seen).map_or(0, |it| it.branch) == at
         };
         self.index

@@ -1,6 +1,8 @@
 //! Reading the logs by the time of day. An entry's time is by the clock of the site that made it, so it is the same everywhere.
 
-use hawser_model::{Entry, EntryId, Time};
+use std::collections::BTreeMap;
+
+use hawser_model::{Csn, Entry, EntryId, Time};
 use hawser_tree::MAX_BACKDATING_S;
 use hawser_tree::storage::{Key, Table, decode_row};
 
@@ -76,6 +78,23 @@ impl Log<'_> {
             unstored.into_iter().flatten().filter_map(|it| self.view.find(&self.view.object(it.object)?, it));
         let saves = versions.map(|it| it.version.by).filter(|by| by.site == self.view.site());
         entries.map(|entry| entry.time()).chain(saves.map(|by| by.time())).min()
+    }
+
+    /// Gives the commit number of any entry that is held. Tentative ones have the greatest, since they are applied last.
+    pub fn commit_numbers(&self) -> impl Fn(EntryId) -> Csn + use<> {
+        let mut stretches = BTreeMap::new();
+        for (Csn(mut before), commits) in Commits::scan(self.rows, self.truncated().csn.next()) {
+            for (first, count) in commits.stretches() {
+                stretches.insert((first.origin, first.seq), (before, count));
+                before += count;
+            }
+        }
+        move |id| match stretches.range((id.origin, 0)..=(id.origin, id.seq)).next_back() {
+            Some((&(_, first), &(before, count))) if id.seq - first < count => {
+                Csn(before + 1 + id.seq - first)
+            }
+            _ => Csn(u64::MAX),
+        }
     }
 
     /// The time after which the log lacks nothing, unless it has all that was ever done.

@@ -119,24 +119,26 @@ impl View<'_> {
     ///
     /// A reader is told only of versions that they own, or could read
     /// in the directory that they were in. What was closed to them later hides all that came before it too.
-    pub fn versions(&self, seen: Seen, reader: Reader) -> Vec<PastVersion> {
+    pub fn versions(&self, seen: Seen, reader: Reader) -> impl Iterator<Item = PastVersion> {
+        self.versions_if_logged(seen, reader).into_iter().flatten()
+    }
+
+    /// A file may have millions, so only their ids are held at once.
+    fn versions_if_logged(&self, seen: Seen, reader: Reader) -> Option<impl Iterator<Item = PastVersion>> {
         let record = self.record(seen.object);
-        let Some(object) = &record.object else { return Vec::new() };
-        let Some(found) = self.find(object, seen) else { return Vec::new() };
-        let branch = &object.branches[found.branch];
+        let object = record.object.clone()?;
+        let found = self.find(&object, seen)?;
+        let branch = object.branches[found.branch].clone();
         let head = Position { branch: found.branch, depth: branch.head.depth };
 
-        let mut line = BTreeMap::from([(head.depth, object.head(found.branch))]);
-        for old in self.superseded(seen.object).filter_map(|old| self.find(object, old)) {
+        let mut line = BTreeMap::from([(head.depth, branch.head.id)]);
+        for old in self.superseded(seen.object).filter_map(|old| self.find(&object, old)) {
             if object.descends(head, old.position()) {
-                line.insert(old.version.depth, old);
-            }
-            if line.len() > MAX_VERSIONS {
-                line.pop_first();
+                line.insert(old.version.depth, old.version.id);
             }
         }
-        let faces = record.faces(seen.object);
-        let standing = |version: &Version| match branch.removal() {
+        let (faces, parent) = (record.faces(seen.object), branch.place.parent);
+        let standing = move |version: &Version| match branch.removal() {
             Some(removal) if version.depth == head.depth => Standing::Deleted(removal.by),
             None if faces.iter().any(|face| face.seen.version == version.id) => Standing::Current,
             None if version.depth == head.depth && !record.has_reached(head) => {
@@ -149,8 +151,9 @@ impl View<'_> {
             _ => Standing::Superseded,
         };
         let mut reachable = BTreeMap::new();
-        let (mut versions, mut read_all_since, mut wrote_all_since) = (Vec::new(), true, true);
-        for old in line.into_values().rev() {
+        let (mut read_all_since, mut wrote_all_since) = (true, true);
+        Some(line.into_values().rev().filter_map(move |version| {
+            let old = self.find(&object, Seen { version, ..seen })?;
             let (attrs, standing) = (object.attrs_of(&old), standing(&old.version));
             read_all_since &= reader.may(&attrs, READ) || reader.uid == attrs.uid;
             wrote_all_since &= reader.may_recover(&attrs, &[]);
@@ -164,18 +167,31 @@ impl View<'_> {
                 || wrote_all_since
                 || is_involved
                 || matches!(standing, Standing::Current | Standing::Incoming);
-            let directory = if standing == Standing::Current { branch.place.parent } else { old.parent };
+            let directory = if standing == Standing::Current { parent } else { old.parent };
             let is_readable = is_readable && self.was_within_reach(&old.version, &attrs, directory, reader);
-            if is_reachable && (is_owner || read_all_since) {
-                versions.push(PastVersion { version: old.version, attrs, is_readable, standing });
-            }
-        }
-        versions
+            let is_told = is_reachable && (is_owner || read_all_since);
+            is_told.then_some(PastVersion { version: old.version, attrs, is_readable, standing })
+        }))
     }
 
     /// What has been deleted from a directory object: all of it, or what had one name. A conflict copy
     /// counts under the name that it was a copy of. A delete that is still a draft does not count yet.
     pub fn remains(&self, dir: ObjectId, name: Option<&Name>) -> impl Iterator<Item = Remains> {
+        self.deleted(dir, name, |_, branch| branch.is_missing())
+    }
+
+    /// Those, and the files whose delete has lost to a version that has yet to land. Nothing is shown of them either.
+    pub fn restorable(&self, dir: ObjectId, name: Option<&Name>) -> impl Iterator<Item = Remains> {
+        self.deleted(dir, name, |head, branch| branch.is_missing() || self.shown_after(head).is_none())
+    }
+
+    /// `counts` is asked about each branch that has outlived its delete.
+    fn deleted(
+        &self,
+        dir: ObjectId,
+        name: Option<&Name>,
+        counts: impl Fn(Seen, &Branch) -> bool + Copy,
+    ) -> impl Iterator<Item = Remains> {
         let rules = self.header.names;
         let prefix = name.map_or_else(|| Key::of(dir), |name| place_prefix(rules, dir, name));
         self.rows.scan(Table::Deleted, prefix.as_ref(), prefix.as_ref()).flat_map(move |(key, _)| {
@@ -186,7 +202,9 @@ impl View<'_> {
             let real = self.object(object).filter(|_| !object.is_shown_on_demand());
             let branches = real.into_iter().flat_map(|object| object.branches);
             branches.filter_map(move |branch| {
-                let branch = if branch.is_missing() { self.as_deleted(object, branch)? } else { branch };
+                let counts =
+                    branch.removal().is_none() && counts(Seen { object, version: branch.head.id }, &branch);
+                let branch = if counts { self.as_deleted(object, branch)? } else { branch };
                 let by = branch.removal()?.by;
                 let seen = Seen { object, version: branch.head.id };
                 (row_key(rules, object, &branch).as_ref() == key).then_some(Remains { seen, branch, by })
@@ -194,11 +212,8 @@ impl View<'_> {
         })
     }
 
-    /// A missing branch as its deleter saw it. They had only the stand-in, so that is what can be restored.
+    /// A branch as its deleter saw it. They had only an earlier version, so that is what can be restored.
     fn as_deleted(&self, id: ObjectId, branch: Branch) -> Option<Branch> {
-        if branch.removal().is_some() {
-            return Some(branch);
-        }
         let object = self.object(id)?;
         let index = object.branches.iter().position(|it| it.head.id == branch.head.id)?;
         let deleted = Position { branch: index, depth: branch.dismissed?.depth };
@@ -244,15 +259,18 @@ impl Tree<'_> {
             return;
         }
         let rules = self.header.names;
-        let keys = |record: &Record| -> Vec<Key> {
+        let keys = |record: &Record| -> Vec<(Key, bool)> {
             let branches = record.object.iter().flat_map(|object| &object.branches);
-            let is_deleted =
-                |it: &&Branch| it.removal().is_some() || it.is_missing() && it.dismissed.is_some();
-            branches.filter(is_deleted).map(|it| row_key(rules, id, it)).collect()
+            // Earlier releases kept no row while a newer version outlived the delete, so it is written again when that ends.
+            let row = |it: &Branch| (row_key(rules, id, it), it.removal().is_some() || it.is_missing());
+            branches.filter(|it| it.dismissed.is_some()).map(row).collect()
         };
         let (was, is) = (keys(old), keys(new));
-        was.iter().filter(|key| !is.contains(key)).for_each(|key| self.txn.delete(Table::Deleted, key));
-        is.iter().filter(|key| !was.contains(key)).for_each(|key| self.txn.put(Table::Deleted, key, &()));
+        let ended = was.iter().filter(|(key, _)| is.iter().all(|(other, _)| other != key));
+        ended.for_each(|(key, _)| self.txn.delete(Table::Deleted, key));
+        is.iter()
+            .filter(|row| !was.contains(row))
+            .for_each(|(key, _)| self.txn.put(Table::Deleted, key, &()));
     }
 }
 
