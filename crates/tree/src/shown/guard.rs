@@ -90,7 +90,16 @@ impl View<'_> {
         Barrier::along(self.lineage(directory).iter().skip(1).map(|(_, branch)| branch.attrs.barrier()))
     }
 
-    /// Those barriers, and the one that a file in `directory` is itself if it has `attrs`.
+    /// Those of them that work in `directory` relies on: all but the [idle](Barrier::idle_along) ones.
+    fn barriers_needed(&self, directory: ObjectId) -> Barriers {
+        let barriers = self.barriers(directory);
+        if barriers.len() < 2 {
+            return barriers;
+        }
+        &barriers - &Barrier::idle_along(self.lineage(directory).iter().skip(1).map(|(_, it)| &it.attrs))
+    }
+
+    /// All barriers, and the one that a file in `directory` is itself if it has `attrs`.
     pub(crate) fn barriers_of_file(&self, attrs: &Attrs, directory: ObjectId) -> Barriers {
         let mut barriers = self.barriers(directory);
         barriers.extend(attrs.file_barrier());
@@ -122,7 +131,7 @@ impl View<'_> {
     /// A save that `changes_access` always has one. Should the file have been forgotten, with its guards, the save
     /// would make it again in `Recovered/`, where only its mode protects it.
     pub(crate) fn guard_for_save(&self, basis: Seen, place: &Place, changes_access: bool) -> Option<Action> {
-        let entered = Some(self.barriers(place.parent)).filter(|barriers| !barriers.is_empty())?;
+        let entered = Some(self.barriers_needed(place.parent)).filter(|barriers| !barriers.is_empty())?;
         let left = self.relied_on(basis, place.parent);
         let since = self.branch_of(basis).map_or(Lamport(0), |branch| branch.arrival.lamport);
         let (object, is_tentative) = self.object_and_status(basis.object);
@@ -138,17 +147,16 @@ impl View<'_> {
     /// The guard for a move behind a new barrier. Programs go on working in what they have open, so it cannot wait for a save.
     pub(crate) fn guard_for_move(&self, seen: Seen, moved: &Action) -> Option<Action> {
         let Action::Move { to, passage, .. } = moved else { return None };
-        let since =
-            self.branch_of(seen).filter(|_| !passage.entered.is_subset(&passage.left))?.arrival.lamport;
+        let is_new = !passage.entered.is_subset(&passage.left)
+            && !self.barriers_needed(to.parent).is_subset(&passage.left);
+        let since = self.branch_of(seen).filter(|_| is_new)?.arrival.lamport;
         Some(Action::Guard { place: to.clone(), since, passage: passage.clone() })
     }
 
     /// What goes before a delete of the version `old`, or a save over it, if that is behind any barrier.
     pub(crate) fn concealment(&self, old: &Face) -> Option<Op> {
-        let barriers = match old.body.kind() {
-            Kind::File => self.barriers_of_file(&old.attrs, old.place.parent),
-            _ => self.barriers(old.place.parent),
-        };
+        let mut barriers = self.barriers_needed(old.place.parent);
+        barriers.extend(old.attrs.file_barrier().filter(|_| old.body.kind() == Kind::File));
         (!barriers.is_empty()).then_some(Op { seen: old.seen, action: Action::Conceal(barriers) })
     }
 
@@ -263,9 +271,11 @@ impl Tree<'_> {
             return;
         }
         let (mut above, mut ops) = (Vec::new(), Vec::new());
-        for (id, branch) in self.view().lineage(directory).into_iter().skip(1) {
+        let lineage = self.view().lineage(directory);
+        let idle = Barrier::idle_along(lineage.iter().skip(1).map(|(_, branch)| &branch.attrs));
+        for (id, branch) in lineage.into_iter().skip(1) {
             let Branch { place, arrival, guarding, .. } = &branch;
-            let entered = Barrier::along(above.iter().copied().map(Some));
+            let entered = &Barrier::along(above.iter().copied().map(Some)) - &idle;
             if !entered.is_subset(&guarding.relied_on) {
                 let passage = Passage { left: guarding.relied_on.clone(), entered };
                 let action = Action::Guard { place: place.clone(), since: arrival.lamport, passage };
