@@ -21,6 +21,7 @@ pub(crate) mod reading;
 pub(crate) mod recovery;
 pub(crate) mod refusals;
 pub(crate) mod save;
+mod shortfall;
 pub(crate) mod stage;
 pub(crate) mod strays;
 pub(crate) mod table;

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use hawser_tree::Writing;
 
+use crate::open::shortfall::Shortfall;
 use crate::{Edit, Errno, HandleId};
 
 /// Writes are saved when they are this old, which leaves ten seconds of the thirty that are promised.
@@ -70,14 +71,13 @@ impl Closing {
 }
 
 /// A handle that has written.
-#[derive(Clone, Copy)]
 struct Writer {
     began: Instant,
     change: Change,
     /// It has emptied or created the file since that was last whole.
     began_afresh: bool,
-    /// A write that failed and has not been made good since: where it began, unless any write will do, and why.
-    refused: Option<(Option<u64>, Errno)>,
+    /// The writes that failed, and have not been made good since.
+    refused: Option<Shortfall>,
     closing: Closing,
     /// How far from its start the opener has written over the file since its own last close, without emptying it.
     overwritten_to: Option<u64>,
@@ -261,23 +261,17 @@ impl Progress {
     /// Notes what came of an edit, so as to know whether the file lacks something that its program meant it to have.
     pub fn note_outcome(&mut self, writer: HandleId, edit: &Edit, outcome: Result<(), Errno>) {
         let Some(Writer { refused, .. }) = self.writers.get_mut(&writer) else { return };
-        let range = match edit {
-            Edit::Write { offset, data } => Some(*offset..offset + data.len() as u64),
-            Edit::Append(_) => None,
-            Edit::Zero(_) | Edit::Grow(_) | Edit::Truncate(_) => return,
-        };
-        let is_made_good =
-            |at: Option<u64>| at.zip(range.clone()).is_none_or(|(at, range)| range.contains(&at));
         match outcome {
-            Ok(()) => *refused = refused.filter(|(at, _)| !is_made_good(*at)),
-            Err(error) => _ = refused.get_or_insert((range.map(|range| range.start), error)),
+            _ if !matches!(edit, Edit::Write { .. } | Edit::Append(_)) => {}
+            Ok(()) => *refused = refused.take().and_then(|shortfall| shortfall.less(edit)),
+            Err(error) => refused.get_or_insert(Shortfall::new(error)).add(edit),
         }
     }
 
     /// `writer` was refused the room that it asked for. If it has emptied the file and writes no more, it has given up.
     pub fn note_no_room(&mut self, writer: HandleId, error: Errno) {
         if let Some(writer) = self.writers.get_mut(&writer).filter(|writer| writer.began_afresh) {
-            writer.refused.get_or_insert((None, error));
+            writer.refused.get_or_insert(Shortfall::new(error));
         }
     }
 
@@ -290,7 +284,7 @@ impl Progress {
         let is_broken_off = own.change == Change::Rewritten
             && (own.began_afresh || !is_sync)
             && (own.writes_all() || is_alone());
-        own.refused.filter(|_| is_broken_off).map(|(_, error)| error)
+        own.refused.as_ref().filter(|_| is_broken_off).map(|shortfall| shortfall.error)
     }
 
     pub fn has_changed(&self, writer: HandleId) -> bool {
