@@ -1,6 +1,6 @@
 //! A directory on this machine as a source. Links are copied, never followed.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
@@ -9,7 +9,7 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 
-use hawser_model::{Attrs, Body, Name, Special, Time};
+use hawser_model::{Attrs, Body, Name, ObjectId, Place, Special, Time};
 use hawser_tree::Companion;
 use rustix::fs::{Mode, OFlags};
 
@@ -109,15 +109,21 @@ impl Walk<'_> {
         let directory = Rc::new(directory);
         let names =
             names(&directory).or_else(|error| self.packer.problem(path, error).map(|()| Vec::new()))?;
-        for group in with_their_logs(names) {
+        let mut unreached = HashSet::<_>::from_iter(&names);
+        for name in &names {
+            if !unreached.contains(name) {
+                continue;
+            }
             let (mut paths, mut handles) = (Vec::new(), Vec::new());
-            for name in group {
+            for name in with_its_fellows(name) {
+                let was_listed = unreached.remove(&name);
                 match directory.child(&name) {
                     Ok(handle) => {
                         paths.push(path.join(name));
                         handles.push(handle);
                     }
-                    Err(error) => self.packer.problem(&path.join(name), error)?,
+                    Err(error) if was_listed => self.packer.problem(&path.join(name), error)?,
+                    Err(_) => {}
                 }
             }
             for (path, handle) in paths.iter().zip(&handles) {
@@ -157,17 +163,19 @@ impl Walk<'_> {
     }
 }
 
-/// Each name by itself, but a database together with its logs, which fit it only as they are at one moment.
-fn with_their_logs(names: Vec<OsString>) -> Vec<Vec<OsString>> {
-    let (mut groups, mut places) = (Vec::new(), HashMap::new());
-    for name in names {
-        let database = Name::new(name.as_bytes()).ok().and_then(|name| Companion::of(&name));
-        let key = database.map_or_else(|| name.as_bytes().to_vec(), |(_, database)| database.into());
-        let place = *places.entry(key).or_insert(groups.len());
-        groups.resize(groups.len().max(place + 1), Vec::new());
-        groups[place].push(name);
-    }
-    groups
+/// The names of a database and its logs, if `name` were one of them. They fit together only as they are at one moment,
+/// and a log may have been made since the directory was listed.
+fn with_its_fellows(name: &OsStr) -> Vec<OsString> {
+    let database =
+        Name::new(name.as_bytes()).ok().map(|name| Companion::of(&name).map_or(name, |(_, it)| it));
+    let Some(database) = database.filter(|it| Companion::of(it).is_none()) else { return vec![name.into()] };
+    let database = Place { parent: ObjectId::ROOT, name: database };
+    let logs = [Companion::Journal, Companion::Wal, Companion::Index].map(|it| it.place_beside(&database));
+    [database]
+        .into_iter()
+        .chain(logs.into_iter().flatten())
+        .map(|it| OsString::from_vec(it.name.into()))
+        .collect()
 }
 
 pub(crate) fn describe<'a>(path: &'a Path, handle: &Handle) -> io::Result<Found<'a>> {

@@ -166,13 +166,17 @@ impl Packer {
 
     /// For a name that the source has, though this archive leaves it to an earlier one.
     pub fn expect(&mut self, source: &Path) -> Result<(), Error> {
-        match self.names(source).ok().and_then(|path| Some((self.in_tree(&path)?, path))) {
-            Some((there, path)) => {
-                self.originals.note(&path, Some((&there.body, &there.attrs)), false);
+        match self.names(source).ok().filter(|path| self.in_tree(path).is_some()) {
+            Some(path) => {
+                // Nothing says that the tree still has the source's bytes there.
+                self.originals.note(&path, None, false);
                 self.batch.unchanged += 1;
                 self.count()
             }
-            None => self.problem(source, "only an earlier archive has it, and the tree lacks it"),
+            None => self.problem(
+                source,
+                "tar has passed it over, as unchanged or as excluded, and the tree lacks it",
+            ),
         }
     }
 
