@@ -22,8 +22,10 @@ impl FileSystem {
     pub(crate) async fn admit_edit(&self, handle: &Handle, state: &mut State, edit: &Edit) -> Result<()> {
         let (site, size) = (&self.0.site, edit.reach(state.size()));
         // A file may always be written again at the size that it had, also if its truncation has been saved.
-        state.size_at_open = state.size_at_open.max(state.base().size);
-        if size <= state.size().max(state.size_at_open) || !state.shown || !site.may_have_quotas() {
+        if size <= state.size().max(state.base().size).max(state.size_at_open)
+            || !state.shown
+            || !site.may_have_quotas()
+        {
             return Ok(());
         }
         let open = Arc::downgrade(&handle.file);

@@ -92,6 +92,8 @@ impl FileSystem {
             self.announce_overwrite(ino, &mut state, caller.uid).await;
         }
 
+        state.size_at_open = state.size_at_open.max(state.base().size);
+
         let view = rows.tree();
         let (mut way, mut is_stale) = (Way { is_blind: true, ..Way::default() }, false);
         if let Some((at, by_conflict_name)) = self.reached_by(&rows, ino) {
