@@ -336,13 +336,16 @@ impl Node {
     }
 
     async fn close(&self, mount: Option<Mount>) {
+        let has_name = |file| self.site.view().tree().locate(file).is_some();
         let is_departing = self.departing.lock().is_some();
         if let Some(mount) = mount.as_ref().filter(|_| self.is_serving())
-            && (!is_departing || !mount.file_system().unsaved().await.is_empty())
+            && (!is_departing || mount.file_system().unsaved().await.into_iter().any(has_name))
         {
             self.departing.lock().take();
             self.save_open_files(mount).await;
         }
+        // The mount outlives this node by a moment, in which a waiting write would succeed.
+        std::mem::forget(self.departing.lock().take());
         detach(mount).await;
         self.site.shutdown().await;
     }
