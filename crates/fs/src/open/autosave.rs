@@ -74,7 +74,7 @@ impl FileSystem {
         }
         state.progress.outlives_closes |= state.progress.has_outlived_close(now);
         let is_due_elsewhere = state.progress.is_due_elsewhere(now);
-        let (is_unfinished, item) = (state.progress.change() >= Change::Grown, state.item.clone());
+        let (is_unfinished, item) = (state.progress.change() == Change::Grown, state.item.clone());
         // A refused save is tried again in its time.
         state.progress.kept_since.iter_mut().filter(|_| is_due_elsewhere).for_each(|since| *since = now);
         state.unsaved.iter_mut().for_each(|unsaved| unsaved.due = now + SAVE_AFTER / 4);
@@ -87,7 +87,6 @@ impl FileSystem {
             if is_unfinished && !item.attrs.xattrs.contains_key(UNFINISHED_XATTR) {
                 self.mark_unfinished(item.attrs.uid, file, true).await;
             }
-            file.state.lock().await.progress.accept_logs();
             self.let_other_sites_see(file, &turn).await;
         }
     }

@@ -90,8 +90,6 @@ struct Writer {
     /// Its last write was a page of a mapping, which may be any handle's.
     wrote_back: bool,
     word: Word,
-    /// Since its open created or emptied the file, it has appended and done nothing else. `None` if it has done nothing at all.
-    is_log: Option<bool>,
 }
 
 /// What a program has said of a handle's writes since the last of them.
@@ -120,7 +118,6 @@ impl Writer {
             began_at_top: false,
             wrote_back: false,
             word: Word::Saved,
-            is_log: Some(false),
         }
     }
 
@@ -163,18 +160,6 @@ impl Progress {
             _ => Closing::Never,
         };
         self.kept_since.get_or_insert(now);
-    }
-
-    /// Follows whether `writer` keeps a log. The `edit` may be `of_open`.
-    pub fn note_manner(&mut self, writer: HandleId, edit: &Edit, of_open: bool) {
-        let Some(Writer { is_log, .. }) = self.writers.get_mut(&writer) else { return };
-        *is_log = (!of_open).then_some(*is_log != Some(false) && matches!(edit, Edit::Append(_)));
-    }
-
-    /// Other sites are about to see the file, so the way in which its logs began no longer matters.
-    pub fn accept_logs(&mut self) {
-        let logs = self.writers.values_mut().filter(|writer| writer.is_log == Some(true));
-        logs.for_each(|writer| writer.change = Change::Appended);
     }
 
     pub fn note_write_back(&mut self, writer: HandleId) {
@@ -389,7 +374,6 @@ impl Progress {
     pub fn is_due_elsewhere(&self, now: Instant) -> bool {
         let may_be_seen = |writer: &Writer| match writer.change {
             Change::Nothing | Change::Appended => true,
-            _ if writer.is_log == Some(true) => writer.began + SAVE_AFTER <= now && writer.refused.is_none(),
             Change::Grown => writer.began + UNFINISHED_AFTER <= now,
             Change::Rewritten => false,
         };

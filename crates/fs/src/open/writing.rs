@@ -240,7 +240,6 @@ impl FileSystem {
         let is_by_opener = source != Source::Mapping && handle.writer().id == handle.opener().id;
         state.progress.note(handle.id, change, is_by_opener);
         state.progress.note_extent(handle.id, edit, is_by_opener);
-        state.progress.note_manner(handle.id, edit, is_first && handle.access.truncate);
         if source == Source::Mapping {
             state.progress.note_write_back(handle.id);
         } else if is_first && changed.start == 0 {
