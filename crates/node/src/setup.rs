@@ -233,6 +233,7 @@ fn settle(home: &Home, addresses: Addresses, grant: Grant, seed: Option<&Seed>) 
                     home.dir(),
                     &me,
                     &credentials.member(vec![me.address.clone()]),
+                    tenure,
                     founding,
                 )
             }

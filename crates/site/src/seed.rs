@@ -5,10 +5,11 @@ use std::path::Path;
 use std::time::SystemTime;
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{Founding, Member, Time};
+use hawser_model::{Founding, Member, Tenure, Time};
 use hawser_net::NodeAddr;
 use hawser_replica::seed;
 use hawser_store::{OpenError, Store};
+use hawser_tree::Tree;
 use hawser_tree::storage::{Changes, Rows, Table, Txn};
 
 use crate::order::Row;
@@ -25,16 +26,23 @@ pub fn disown(store: &mut Store, key: &SigningKey) -> io::Result<()> {
     store.sync()
 }
 
-/// Like [`crate::found`], where `dir` has stores that were [`disown`]ed.
+/// Like [`crate::found`], where `dir` has stores that were [`disown`]ed. `tenure` is that of the site's admission:
+/// the seed may be older, and name this very site as the primary.
 pub fn found_on_seed(
     dir: &Path,
     node: &NodeAddr,
     site: &Member,
+    tenure: Tenure,
     founding: Founding,
 ) -> Result<(), StartError> {
     let mut store = Store::open(&dir.join(ROWS_DIR))?;
     let (rows, now): (_, Time) = (store.snapshot().clone(), SystemTime::now().into());
-    let mut txn = Txn::resume(&rows, seed::hand_over(&rows, now, site));
+    let handed_over = store.commit(seed::hand_over(&rows, now, site), &[]);
+    handed_over.map_err(|error| OpenError::Io(dir.join(ROWS_DIR), error))?;
+    let rows = store.snapshot().clone();
+    let mut tree = Tree::open(&rows, now);
+    tree.learn_of(tenure);
+    let mut txn = Txn::resume(&rows, tree.finish().0);
     // With a clock, the first era draws an origin as any later one does.
     txn.put(Table::Host, Row::Clock.key(), &now);
     found_on(&mut store, txn.into_changes(), dir, node, founding)
