@@ -6,7 +6,7 @@ use hawser_model::{FleetChange, Member, SiteId, SiteName, Succession};
 use hawser_replica::{Command, Log};
 use hawser_tree::View;
 use hawser_trust::Credentials;
-use hawser_wan::{HistoryError, Waiting};
+use hawser_wan::{HistoryError, Scrutiny, Waiting};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
@@ -65,7 +65,7 @@ impl Node {
         Ok(remark)
     }
 
-    /// Fetches the history that `site` has. Fails if some would leave with it, unless it `may_lose` that.
+    /// Fetches all that `site` has and this site has no sound copy of. Fails if some would leave with it, unless it `may_lose` that.
     async fn take_history_of(
         &self,
         site: SiteId,
@@ -73,7 +73,9 @@ impl Node {
         progress: &watch::Sender<Waiting>,
     ) -> Result<String, String> {
         let name = name_of(&self.site.view().tree(), site);
-        match self.wan.fetch_history_of(site, progress).await {
+        // A stolen site must not stay a member for as long as all files take to read.
+        let scrutiny = if may_lose { Scrutiny::Known } else { Scrutiny::Read };
+        match self.wan.fetch_history_of(site, scrutiny, progress).await {
             Ok(()) => Ok(String::new()),
             Err(HistoryError::Away) if !may_lose && !self.wan.has_sole_history(site).await => Ok(format!(
                 "{name} did not answer. The old versions and deleted files that it saved are here or at other sites."
@@ -82,8 +84,13 @@ impl Node {
                 "{name} may have old versions or deleted files that this site lacks, and {error}. Any that only it has \
                  can now be had only there, with `hawser history --cat`."
             )),
+            Err(HistoryError::Failed(why)) => Err(format!(
+                "{name} has not been retired: what it has and this site lacks could not be fetched: {why}\n\
+                 hint: put that right, and run this again"
+            )),
             Err(error) => Err(format!(
-                "{name} has not been retired: it has old versions or deleted files that this site lacks, and {error}\n\
+                "{name} has not been retired: it may have old versions or deleted files that this site lacks, or files \
+                 that are damaged here, and {error}\n\
                  hint: run this again once `hawser status` shows it as connected. If it is gone for good, add --lose-history"
             )),
         }

@@ -1,6 +1,6 @@
 //! Whether this set of nodes is still the one that the fleet takes for the site, and the site still a member.
 
-use hawser_model::{Founding, Tenure};
+use hawser_model::{Founding, SiteId, Tenure};
 use hawser_replica::Command;
 use hawser_tree::Call;
 
@@ -25,6 +25,11 @@ impl Site {
             let _ = self.0.log.applied().wait_for(|applied| *applied >= position).await;
         }
         (known > self.0.log.founding()).then_some(known)
+    }
+
+    /// Records the other sites of which two copies are running, so that the knowledge outlasts the gateway.
+    pub async fn note_twins(&self, sites: Vec<SiteId>) {
+        self.submit(Order::Twins(sites)).await;
     }
 
     /// Whether this site has been told that it is retired. It then takes no changes. A later primary may

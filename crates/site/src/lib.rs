@@ -204,7 +204,9 @@ impl Site {
     ///
     /// It includes every change that has returned on this node, and is empty until [`Self::ready`].
     pub fn view(&self) -> View {
-        self.0.published.view()
+        let mut view = self.0.published.view();
+        view.life = Some((self.0.log.founding(), self.0.log.outdated_by().is_some()));
+        view
     }
 
     /// Has `cache` told of every change before any call can learn that this node has applied it.

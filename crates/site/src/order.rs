@@ -72,6 +72,8 @@ pub(crate) enum Order {
     Thinned(Box<Thinning>),
     /// What the site's link has carried in that month.
     LinkLedger(String, Vec<u8>),
+    /// The other sites of which the gateway sees two copies running.
+    Twins(Vec<hawser_model::SiteId>),
 }
 
 /// The directories that a kernel has found under the names of a rename or `rmdir`. Another node may have moved them since.
@@ -207,6 +209,8 @@ pub(crate) enum Row {
     Queue = 46,
     /// Month → its [ledger](Order::LinkLedger).
     LinkLedger = 49,
+    /// See [`Order::Twins`].
+    Twins = 57,
     /// How this copy of the rows has [differed](crate::digests) from the leader's. No entry of the log has it.
     Drift = 145,
 }
@@ -400,6 +404,10 @@ impl Executor<'_> {
             }
             Order::LinkLedger(ref month, ref ledger) => {
                 self.txn.put(Table::Host, Row::LinkLedger.key().bytes(month.as_bytes()), ledger);
+                Answer::Done
+            }
+            Order::Twins(ref sites) => {
+                self.txn.put(Table::Host, Row::Twins.key(), sites);
                 Answer::Done
             }
             Order::TrustDisks(trusts) => {

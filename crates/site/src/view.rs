@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use hawser_model::{Name, Tenure};
+use hawser_model::{Founding, Name, SiteId, Tenure};
 use hawser_store::Snapshot;
 use hawser_tree::storage::{Rows, Scan, Table, load};
 use hawser_tree::{CallError, Ino, Item};
@@ -26,6 +26,8 @@ type PathOf = (Ino, Vec<Name>);
 pub struct View {
     pub(crate) rows: Snapshot,
     pub(crate) position: Position,
+    /// Which life of the site these nodes are, and whether they have run apart from its others. The rows know neither.
+    pub(crate) life: Option<(Founding, bool)>,
     /// One system call asks about the same file many times, and decoding it costs more than the rest of a request.
     items: Arc<Mutex<Items>>,
     last_path: Arc<Mutex<Option<PathOf>>>,
@@ -33,7 +35,7 @@ pub struct View {
 
 impl View {
     pub(crate) fn new(rows: Snapshot, position: Position) -> Self {
-        Self { rows, position, items: Arc::default(), last_path: Arc::default() }
+        Self { rows, position, life: None, items: Arc::default(), last_path: Arc::default() }
     }
 
     /// [`hawser_tree::View::stat`], which is cheap to repeat.
@@ -102,9 +104,18 @@ impl View {
         hawser_replica::Log::new(&self.rows)
     }
 
-    /// Like [`hawser_replica::Log::may_give_way`]. A retired site hears of a later primary only by being refused.
+    /// Like [`hawser_replica::Log::may_give_way`]. A retired site hears of a later primary only by being refused,
+    /// and the commits of a primary's superseded nodes count for nothing.
     pub fn may_give_way(&self) -> bool {
-        self.retired_in() > Some(self.tree().regime().tenure) || self.log().may_give_way()
+        self.retired_in() > Some(self.tree().regime().tenure)
+            || self.log().may_give_way()
+            || self.tree().is_primary() && self.is_superseded()
+    }
+
+    /// Like [`crate::Site::is_superseded`]. It may also hold for an instant while the site grows.
+    pub fn is_superseded(&self) -> bool {
+        let known = self.tree().founding_of(self.tree().site()).map(|known| known.founding);
+        self.life.is_some_and(|(founding, has_run_apart)| has_run_apart || known > Some(founding))
     }
 
     /// Like [`hawser_replica::Log::is_committed`], and likewise.
@@ -115,6 +126,11 @@ impl View {
     /// See [`crate::Site::trust_disks`].
     pub fn trusts_disks(&self) -> bool {
         load(self, Table::Host, Row::TrustDisks.key()).unwrap_or_default()
+    }
+
+    /// See [`crate::Site::note_twins`].
+    pub fn twins(&self) -> Vec<SiteId> {
+        load(self, Table::Host, Row::Twins.key()).unwrap_or_default()
     }
 
     /// The tenure known to whoever told this site that it is retired.

@@ -29,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 pub use fetch::history::HistoryError;
 pub use fetch::hurry::Scope;
+pub use fetch::inherit::Scrutiny;
 pub use fetch::recall::RecallError;
 pub use links::delivery::Delivered;
 use links::gateway::Gateway;
@@ -86,8 +87,6 @@ struct Inner {
     delivery: Mutex<delivery::Attempt>,
     twins: Arc<twins::Twins>,
     meter: Arc<metered::Meter>,
-    /// The earlier primaries whose history this node has fetched, and during which tenure.
-    inherited: Mutex<Vec<(SiteId, hawser_model::Tenure)>>,
 }
 
 /// How a site stands with the others.
@@ -159,7 +158,6 @@ impl Wan {
             gateway: Mutex::default(),
             delivery,
             twins: Arc::default(),
-            inherited: Mutex::default(),
         }))
     }
 

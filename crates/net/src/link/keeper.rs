@@ -27,8 +27,6 @@ const BEAT: Duration = Duration::from_millis(200);
 const SHARE_OUT_EVERY: Duration = Duration::from_secs(2);
 /// Two links opened within this of each other were dialled from both ends at once.
 const CROSSING: Duration = Duration::from_secs(4);
-/// See [`Links::set_taking_turns`].
-const TURN: Duration = Duration::from_secs(10);
 /// New links that their user has not yet taken. One more is closed, and dialled again.
 const UNCLAIMED_LINKS: usize = 256;
 
@@ -184,9 +182,13 @@ impl Links {
         peers.iter().filter_map(|(site, peer)| Some((*site, peer.link.as_ref()?.traffic()))).collect()
     }
 
-    /// Says of which sites two copies are running. Each then keeps the link for a while, or one would get nothing through.
-    pub fn set_taking_turns(&self, sites: &[SiteId]) {
-        self.keeper.peers.lock().iter_mut().for_each(|(site, peer)| peer.takes_turns = sites.contains(site));
+    /// Says of which sites two copies are running. Each then keeps the link for so long, or one would get nothing through.
+    pub fn set_taking_turns(&self, turns: &HashMap<SiteId, Duration>) {
+        self.keeper
+            .peers
+            .lock()
+            .iter_mut()
+            .for_each(|(site, peer)| peer.turn = turns.get(site).copied().unwrap_or_default());
     }
 
     /// The sites that have a link which answers.
@@ -244,7 +246,7 @@ impl Keeper {
         let peer = peers.entry(site).or_default();
         if let Some(old) = &peer.link {
             let is_kept = old.dialler < dialler && old.is_younger_than(CROSSING)
-                || peer.takes_turns && old.is_younger_than(TURN);
+                || !peer.turn.is_zero() && old.is_younger_than(peer.turn);
             if is_kept && peer.health() == Health::Well {
                 return Ok(());
             }

@@ -66,7 +66,8 @@ pub(super) struct PeerState {
     pub(super) short_lives: u32,
     pub(super) gateway_address: Option<String>,
     pub(super) vital: bool,
-    pub(super) takes_turns: bool,
+    /// How long a link that is well is kept against a new one.
+    pub(super) turn: Duration,
     /// How the last attempt at each address failed, since a link was last well.
     pub(super) failures: BTreeMap<String, String>,
     stalled_since: Option<Instant>,
@@ -101,7 +102,7 @@ impl Default for PeerState {
             short_lives: 0,
             gateway_address: None,
             vital: false,
-            takes_turns: false,
+            turn: Duration::ZERO,
             failures: BTreeMap::new(),
             stalled_since: None,
             carried_earlier: (0, 0),

@@ -35,6 +35,9 @@ async fn health(State(node): State<Starting>) -> (StatusCode, String) {
 /// For failing over: one damaged file must not take every node of a site out of service.
 async fn ready(State(node): State<Starting>) -> (StatusCode, &'static str) {
     match node.get().filter(|node| node.is_serving()) {
+        Some(node) if node.site.log().outdated_by().is_some() => {
+            (StatusCode::SERVICE_UNAVAILABLE, "superseded\n")
+        }
         Some(node) if node.fresh().await.is_ok() => (StatusCode::OK, "ok\n"),
         Some(node) if node.why_unusable().kind == AlarmKind::Behind => {
             (StatusCode::SERVICE_UNAVAILABLE, "behind\n")

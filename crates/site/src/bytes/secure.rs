@@ -6,15 +6,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use hawser_content::{Blob, Purpose, Saved, Store};
+use hawser_content::{self as content, Blob, BlobId, Purpose, Saved, Store};
 use hawser_model::{Content, NodeId, codec};
 use hawser_net::{NodeAddr, Service};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
+use super::pull::{Goal, Trouble};
 use super::serve::{self, Keep};
-use super::{BytesError, RETRY};
+use super::{BytesError, RETRY, holds_sound};
 use crate::voters::Proposal;
 use crate::{NodeStatus, Role, Site, address_of, or_wait};
 
@@ -116,6 +117,49 @@ impl Site {
         let secure = |contents| self.on_majority(contents, purpose, Vec::new());
         let requests = Vec::from_iter(contents.chunks(CONTENTS_PER_REQUEST).map(secure));
         stream::iter(requests).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
+    }
+
+    /// Whether the site has `content`, sound or not. This node then does. What a majority lacks was never secured,
+    /// so it waits for every node but those that are down. Unlike [`Self::try_hold`], it takes no failure for a no.
+    pub async fn can_supply(&self, content: Content) -> Result<bool, BytesError> {
+        self.is_to_be_had(Goal::Salvage(content, Purpose::Repair)).await
+    }
+
+    /// Likewise for a sound copy of one blob.
+    pub async fn sound_blob(&self, id: BlobId) -> Result<Option<Blob>, BytesError> {
+        match self.with_store(move |store| store.get(id)).await {
+            Err(content::Error::Damaged(_) | content::Error::Missing(_)) => {}
+            read => return Ok(Some(read?)),
+        }
+        if !self.is_to_be_had(Goal::Repair(id)).await? {
+            return Ok(None);
+        }
+        Ok(Some(self.with_store(move |store| store.get(id)).await?))
+    }
+
+    /// Like [`Self::try_hold`] for many. Returns those that are still not sound here.
+    pub async fn beyond_neighbours(&self, mut contents: Vec<Content>) -> Vec<Content> {
+        self.mend().await;
+        for contents in contents.chunks(CONTENTS_PER_REQUEST) {
+            let goals = Vec::from_iter(contents.iter().map(|&content| Goal::Hold(content, Purpose::Repair)));
+            let _ = self.pull(goals, Vec::new(), None).await;
+        }
+        self.with_store(move |store| {
+            contents.retain(|&content| !matches!(holds_sound(store, content), Ok(true)));
+            contents
+        })
+        .await
+    }
+
+    async fn is_to_be_had(&self, goal: Goal) -> Result<bool, BytesError> {
+        loop {
+            match self.pull(vec![goal], Vec::new(), None).await {
+                Ok(_) => return Ok(true),
+                Err(Trouble::Nowhere | Trouble::Unlikely) => return Ok(false),
+                Err(Trouble::Local(error)) => return Err(error),
+                Err(Trouble::Unreachable) => sleep(RETRY).await,
+            }
+        }
     }
 
     /// Asks every node, and returns with the first majority. Those that have been asked carry on.

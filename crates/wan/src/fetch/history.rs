@@ -1,30 +1,33 @@
-//! Fetching the old versions and deleted files that a site has, before it is retired or after it has been the primary.
+//! [Inheriting](super::inherit) from another site, before it is retired or after it has been the primary.
 //!
-//! Sites fetch only what is shown, so the bytes of anything else may be at one site alone.
+//! Sites fetch only what is shown, so the bytes of anything else may be at one site alone. They come like any old
+//! version if there is a link to that site. Otherwise they come as answers to questions, which other sites relay.
 
 use std::collections::HashSet;
+use std::io;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use hawser_content::Purpose;
-use hawser_model::{Content, ObjectId, SiteId};
+use hawser_content::{Blob, BlobId};
+use hawser_model::{Content, SiteId};
+use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
 
+use super::inherit::{self, Gap, Leaver, Scrutiny};
 use crate::wait::mark::Topic;
-use crate::{RecallError, Waiting, Wan};
+use crate::{Waiting, Wan};
 
-const OBJECTS_PER_PAGE: usize = 16_384;
 const CONTENTS_PER_QUESTION: usize = 512;
 const FETCHED_TOGETHER: usize = 64;
 
 /// A site counts as away after this long without a link or an answer. Links are opened anew after a handover.
 const AWAY_AFTER: Duration = Duration::from_secs(10);
-/// How often a fetch may fail although the site says that it has the bytes.
-const ATTEMPTS: usize = 3;
+/// The same for an answer with bytes, which may have two slow links to cross.
+const BYTES_AWAY_AFTER: Duration = Duration::from_secs(45);
 
 /// Why this site may lack history that another has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum HistoryError {
     /// See the message.
     #[error("it did not answer")]
@@ -33,48 +36,106 @@ pub enum HistoryError {
     #[error("it stopped answering")]
     Interrupted,
     /// See the message.
-    #[error("one of them could not be fetched: {0}")]
-    Recall(RecallError),
+    #[error("they could not be fetched: {0}")]
+    Failed(String),
+}
+
+/// Another site, as one that may be switched off next.
+struct Remote<'a> {
+    wan: &'a Wan,
+    site: SiteId,
+    progress: &'a watch::Sender<Waiting>,
+    offered: usize,
+    has_answered: bool,
+    is_silent: bool,
+}
+
+impl Remote<'_> {
+    async fn ask<T: DeserializeOwned>(&mut self, topic: Topic, patience: Duration) -> io::Result<T> {
+        tokio::select! {
+            answer = self.wan.report_of::<Result<T, String>>(self.site, topic) => {
+                self.has_answered = true;
+                answer.map_err(io::Error::other)
+            }
+            () = self.wan.absence_of(self.site, patience) => {
+                self.is_silent = true;
+                Err(io::ErrorKind::TimedOut.into())
+            }
+        }
+    }
+
+    async fn held(&mut self, contents: Vec<Content>) -> io::Result<Vec<Content>> {
+        if contents.is_empty() {
+            return Ok(contents);
+        }
+        let held: HashSet<Content> = self.ask(Topic::Supplies(contents.clone()), AWAY_AFTER).await?;
+        Ok(contents.into_iter().filter(|content| held.contains(content)).collect())
+    }
+
+    fn explain(&self, error: io::Error) -> HistoryError {
+        match (self.is_silent, self.has_answered) {
+            (true, false) => HistoryError::Away,
+            (true, true) => HistoryError::Interrupted,
+            (false, _) => HistoryError::Failed(error.to_string()),
+        }
+    }
+}
+
+impl Leaver for Remote<'_> {
+    /// Relays queue whole answers, in front of other sites' questions.
+    const BYTES_AT_ONCE: u64 = 128 << 10;
+
+    async fn offer(&mut self, contents: Vec<Content>) -> io::Result<Vec<Content>> {
+        let (held, mut offered) = (self.held(contents).await?, Vec::new());
+        for contents in held.chunks(FETCHED_TOGETHER) {
+            let left = self.wan.fetch_by_link(self.site, contents).await;
+            offered.extend(contents.iter().filter(|content| !left.contains(content)));
+            // It may have dropped them meanwhile, or be gone.
+            offered.extend(self.held(left).await?);
+            self.offered += contents.len();
+            self.progress.send_replace(Waiting::History(self.offered));
+        }
+        Ok(offered)
+    }
+
+    async fn blobs(&mut self, _: Content, ids: Vec<BlobId>) -> io::Result<Vec<Blob>> {
+        self.ask(Topic::Blobs(ids), BYTES_AWAY_AFTER).await
+    }
 }
 
 impl Wan {
-    /// Makes this site hold the bytes of every old version and deleted file that `site` holds.
+    /// Makes this site hold sound bytes of every version that `site` holds.
     pub async fn fetch_history_of(
         &self,
         site: SiteId,
+        scrutiny: Scrutiny,
         progress: &watch::Sender<Waiting>,
     ) -> Result<(), HistoryError> {
-        let (mut after, mut silence, mut fetched) = (None, HistoryError::Away, 0);
-        progress.send_replace(Waiting::History(fetched));
-        while let Some((last, lacked)) = block_in_place(|| self.history_lacked(after, |_| true)) {
-            for contents in lacked.chunks(CONTENTS_PER_QUESTION) {
-                let mut left = contents.to_vec();
-                for attempt in 1.. {
-                    let theirs = self.held_at(site, left).await.ok_or(silence)?;
-                    silence = HistoryError::Interrupted;
-                    let mut failures = Vec::new();
-                    for contents in theirs.chunks(FETCHED_TOGETHER) {
-                        let failed = self.keep_all(contents).await;
-                        fetched += contents.len() - failed.len();
-                        failures.extend(failed);
-                        progress.send_replace(Waiting::History(fetched));
-                    }
-                    // It may have dropped them meanwhile, so it is asked again.
-                    match failures.first() {
-                        None => break,
-                        Some(&(_, error)) if attempt == ATTEMPTS => return Err(HistoryError::Recall(error)),
-                        Some(_) => left = failures.into_iter().map(|(content, _)| content).collect(),
-                    }
-                }
-            }
-            after = Some(last);
-            tokio::task::yield_now().await;
-        }
+        progress.send_replace(Waiting::History(0));
+        let mut remote = self.remote(site, progress);
+        inherit::inherit(&self.0.site, &mut remote, scrutiny).await.map_err(|error| remote.explain(error))
+    }
+
+    /// Mends those of `damaged` that `site` can, and takes them off the list.
+    pub(crate) async fn mend_from(
+        &self,
+        site: SiteId,
+        damaged: &mut Vec<Content>,
+    ) -> Result<(), HistoryError> {
+        let unheard = watch::Sender::default();
+        let mut remote = self.remote(site, &unheard);
+        let mended = inherit::take(&self.0.site, &mut remote, damaged.clone()).await;
+        let mended = mended.map_err(|error| remote.explain(error))?;
+        damaged.retain(|content| !mended.contains_key(content));
         Ok(())
     }
 
-    /// Whether an old version or deleted file would leave with `site`, which is away: this site lacks it, no other
-    /// within reach holds it, and no other member has saved it. A primary also keeps what the sites that it retired had saved.
+    fn remote<'a>(&'a self, site: SiteId, progress: &'a watch::Sender<Waiting>) -> Remote<'a> {
+        Remote { wan: self, site, progress, offered: 0, has_answered: false, is_silent: false }
+    }
+
+    /// Whether the last sound copy of a version may leave with `site`, which is away: no site within reach has one, and it is
+    /// damaged here or is history that `site` saved. A primary also keeps what the sites that it retired had saved.
     pub async fn has_sole_history(&self, site: SiteId) -> bool {
         let contact = self.contact().await.unwrap_or_default();
         let mut others = [contact.connected, contact.on_demand].concat();
@@ -83,69 +144,78 @@ impl Wan {
         if self.0.site.view().tree().has_authority(site) {
             authors.extend(self.0.site.view().tree().retired());
         }
-        let mut after = None;
-        while let Some((last, lacked)) =
-            block_in_place(|| self.history_lacked(after, |by| authors.contains(&by)))
-        {
-            for contents in lacked.chunks(CONTENTS_PER_QUESTION) {
-                let answers =
-                    join_all(others.iter().map(|other| self.held_at(*other, contents.to_vec()))).await;
-                if HashSet::<_>::from_iter(answers.into_iter().flatten().flatten()).len() < contents.len() {
-                    return true;
-                }
+        let counts = |gap| match gap {
+            Gap::Damaged => true,
+            Gap::Past(author) => authors.contains(&author),
+        };
+        for contents in self.gaps_of_site(Scrutiny::Read, counts).await.chunks(CONTENTS_PER_QUESTION) {
+            let ask = |other: &SiteId| self.which_unless_away(*other, contents, Topic::Vouches);
+            let answers = join_all(others.iter().map(ask)).await;
+            if HashSet::<_>::from_iter(answers.into_iter().flatten().flatten()).len() < contents.len() {
+                return true;
             }
-            after = Some(last);
-            tokio::task::yield_now().await;
         }
         false
     }
 
-    /// The last of the next page of objects, and what this node lacks of their past, from the authors that count.
-    fn history_lacked(
+    /// Those of this node's gaps that count, and that its neighbours cannot fill.
+    pub(crate) async fn gaps_of_site(
         &self,
-        after: Option<ObjectId>,
-        counts: impl Fn(SiteId) -> bool,
-    ) -> Option<(ObjectId, Vec<Content>)> {
-        let (rows, store) = (self.0.site.view(), self.0.site.content());
-        let (mut last, mut lacked) = (None, HashSet::new());
-        for (object, _, past) in rows.tree().retained_and_past(after).take(OBJECTS_PER_PAGE) {
-            last = Some(object);
-            let contents = past.into_iter().filter(|past| counts(past.saved.site)).map(|past| past.content);
-            lacked.extend(contents.filter(|&it| it != Content::EMPTY && !store.holds(it).unwrap_or(false)));
+        scrutiny: Scrutiny,
+        counts: impl Fn(Gap) -> bool,
+    ) -> Vec<Content> {
+        let (site, mut after, mut gaps) = (&self.0.site, None, HashSet::new());
+        while let Some((last, page)) = block_in_place(|| inherit::gaps_after(site, after, scrutiny)) {
+            gaps.extend(page.into_iter().filter(|(_, gap)| counts(*gap)).map(|(content, _)| content));
+            after = Some(last);
+            tokio::task::yield_now().await;
         }
-        Some((last?, Vec::from_iter(lacked)))
+        site.beyond_neighbours(Vec::from_iter(gaps)).await
     }
 
     /// Those of `contents` that `site` holds, or `None` if it is away.
     pub(crate) async fn held_at(&self, site: SiteId, contents: Vec<Content>) -> Option<Vec<Content>> {
-        let away = async {
-            let mut linked_at = Instant::now();
-            while linked_at.elapsed() < AWAY_AFTER {
-                tokio::time::sleep(Duration::from_millis(200)).await;
-                // Without a gateway this site cannot tell.
-                if self.contact().await.is_none_or(|contact| contact.connected.contains(&site)) {
-                    linked_at = Instant::now();
-                }
-            }
-        };
+        self.which_unless_away(site, &contents, Topic::Holds).await
+    }
+
+    async fn which_unless_away(
+        &self,
+        site: SiteId,
+        contents: &[Content],
+        topic: fn(Vec<Content>) -> Topic,
+    ) -> Option<Vec<Content>> {
         tokio::select! {
-            held = self.which_at(site, &contents, Topic::Holds) => Some(held),
-            () = away => None,
+            held = self.which_at(site, contents, topic) => Some(held),
+            () = self.absence_of(site, AWAY_AFTER) => None,
         }
     }
 
-    /// Fetches `contents`, and makes them durable on a majority of the site's nodes. Returns those that failed.
-    async fn keep_all(&self, contents: &[Content]) -> Vec<(Content, RecallError)> {
-        let keep = |&content: &Content| {
+    /// Returns once there has been no link to `site` for so long.
+    async fn absence_of(&self, site: SiteId, patience: Duration) {
+        let mut linked_at = Instant::now();
+        while linked_at.elapsed() < patience {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            // Without a gateway this site cannot tell.
+            if self.contact().await.is_none_or(|contact| contact.connected.contains(&site)) {
+                linked_at = Instant::now();
+            }
+        }
+    }
+
+    /// Recalls `contents`, if there can be a link to `site`. Returns those that have not come.
+    async fn fetch_by_link(&self, site: SiteId, contents: &[Content]) -> Vec<Content> {
+        let contact = self.contact().await.unwrap_or_default();
+        if !contact.connected.contains(&site) && !contact.on_demand.contains(&site) {
+            return contents.to_vec();
+        }
+        let fetch = |&content: &Content| {
             let wan = self.clone();
             async move {
-                let keep = async {
-                    let _pin = wan.recall(content, &watch::Sender::default()).await?;
-                    Ok(wan.0.site.secure_all(&[content], Purpose::Incoming).await?)
-                };
-                keep.await.err().map(|error| (content, error))
+                let has_come = wan.fetch_to_gateway(content, &watch::Sender::default()).await.is_ok()
+                    && wan.0.site.can_supply(content).await == Ok(true);
+                (!has_come).then_some(content)
             }
         };
-        contents.iter().map(keep).collect::<JoinSet<_>>().join_all().await.into_iter().flatten().collect()
+        contents.iter().map(fetch).collect::<JoinSet<_>>().join_all().await.into_iter().flatten().collect()
     }
 }

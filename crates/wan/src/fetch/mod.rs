@@ -14,6 +14,7 @@ mod gears;
 mod haul;
 pub(crate) mod history;
 pub(crate) mod hurry;
+pub(crate) mod inherit;
 mod job;
 mod land;
 mod link;

@@ -25,6 +25,11 @@ pub enum RecallError {
     /// See the message.
     #[error("there is no room for its bytes")]
     Full,
+    /// See the message.
+    #[error(
+        "its bytes are not at this site, and a pause or a spent budget lets no content cross a link: see `hawser link`"
+    )]
+    HeldBack,
 }
 
 impl From<BytesError> for RecallError {
@@ -57,7 +62,7 @@ impl Wan {
         Ok(pin)
     }
 
-    async fn fetch_to_gateway(
+    pub(super) async fn fetch_to_gateway(
         &self,
         content: Content,
         progress: &watch::Sender<Waiting>,

@@ -5,27 +5,26 @@
 //! own, so they meet the fleet's like those of any site that was away, and delivering twice changes nothing.
 //!
 //! Bytes go before the entries that name them. Otherwise the site's present nodes would hear of a save of
-//! their own that nobody has, and have it called missing.
+//! their own that nobody has, and have it called missing. The receiver then [inherits](crate::fetch::inherit) the rest.
 
 use std::collections::HashSet;
 use std::io;
 use std::time::{Duration, Instant};
 
-use hawser_content::{Assembly, Blob, BlobId, Error, Pin, Purpose};
+use hawser_content::{Blob, BlobId};
 use hawser_model::{Action, Content, Op, Seen, SiteId, codec};
 use hawser_net::Delivery;
 use hawser_replica::{Batch, Command, Keys, Leftovers, Vector};
-use hawser_site::{BytesError, Site, View};
+use hawser_site::{Site, View};
 use hawser_tree::{DraftId, DraftInDoubt, Forgotten, Want};
 use hawser_trust::Peer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 
+use crate::fetch::inherit::{self, Leaver, Scrutiny};
 use crate::{Wan, links::gateway, wait::mark};
 
-const BLOBS_AT_ONCE: usize = 256;
-const BYTES_AT_ONCE: u64 = 1 << 20;
 const FILES_AT_ONCE: usize = 256;
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(20);
@@ -63,14 +62,16 @@ enum Ask {
     Seal(Vec<DraftId>),
     /// For the next batch, if there is one.
     Entries,
-    /// Whether the sender has each of these.
+    /// No longer asked.
     Holds(Vec<(Seen, Content)>),
-    /// For these. There are none if one of them is damaged on all of the sender's nodes.
+    /// For these. Those that are damaged on all of the sender's nodes are left out.
     Blobs(Content, Vec<BlobId>),
     /// The batch moves or keeps these in vain. The answer comes once the sender has saved them again.
     SaveForgotten(Vec<Forgotten>),
     /// All is durable at its site, or why it gives up.
     End(Result<(), String>),
+    /// Which of these the sender has.
+    Supplies(Vec<Content>),
 }
 
 async fn send(to: &mut Delivery, message: &impl Serialize) -> io::Result<()> {
@@ -180,14 +181,9 @@ impl Wan {
                     let batch = block_in_place(|| leftovers.next_batch(&site.view().log(), keys));
                     codec::encode(&batch.map_err(io::Error::other)?)
                 }
-                Ask::Holds(versions) => {
-                    let mut held = Vec::new();
-                    for (seen, content) in versions {
-                        held.push(holds(site, seen, content).await?);
-                    }
-                    codec::encode(&held)
-                }
-                Ask::Blobs(content, ids) => codec::encode(&read_blobs(site, content, &ids).await?),
+                Ask::Holds(_) => return Err(io::Error::other("it runs an earlier release")),
+                Ask::Supplies(contents) => codec::encode(&inherit::held(site, contents).await?),
+                Ask::Blobs(_, ids) => codec::encode(&inherit::sound_blobs(site, ids).await?),
                 Ask::SaveForgotten(versions) => {
                     site.execute(Command::SaveForgotten(versions)).await.map_err(io::Error::other)?;
                     codec::encode(&())
@@ -202,33 +198,16 @@ impl Wan {
     }
 }
 
-/// Whether this node has the bytes of a version, once it has asked its neighbours.
-async fn holds(site: &Site, seen: Seen, content: Content) -> io::Result<bool> {
-    if !block_in_place(|| site.view().tree().has_landed(seen)) {
-        return Ok(false);
-    }
-    match site.hold(content).await {
-        Ok(()) => Ok(true),
-        Err(BytesError::Lost) => Ok(false),
-        Err(error) => Err(io::Error::other(error)),
-    }
-}
+impl Leaver for Delivery {
+    const BYTES_AT_ONCE: u64 = 1 << 20;
 
-/// Some blobs of `content`, unless one is damaged and no neighbour has a sound copy.
-async fn read_blobs(site: &Site, content: Content, ids: &[BlobId]) -> io::Result<Option<Vec<Blob>>> {
-    for _ in 0..=ids.len().min(BLOBS_AT_ONCE) {
-        let blobs = ids.iter().take(BLOBS_AT_ONCE).map(|id| site.content().get(*id));
-        let damaged = match block_in_place(|| blobs.collect()) {
-            Ok(blobs) => return Ok(Some(blobs)),
-            Err(Error::Damaged(id) | Error::Missing(id)) => id,
-            Err(error) => return Err(io::Error::other(error)),
-        };
-        _ = site.hold(content).await;
-        if block_in_place(|| site.content().get(damaged)).is_err() {
-            break;
-        }
+    async fn offer(&mut self, contents: Vec<Content>) -> io::Result<Vec<Content>> {
+        ask(self, Ask::Supplies(contents)).await
     }
-    Ok(None)
+
+    async fn blobs(&mut self, content: Content, ids: Vec<BlobId>) -> io::Result<Vec<Blob>> {
+        ask(self, Ask::Blobs(content, ids)).await
+    }
 }
 
 /// Takes one delivery in.
@@ -256,6 +235,8 @@ async fn take_in(site: &Site, peer: Peer, sender: &mut Delivery) -> io::Result<(
     check(site, peer)?;
     if site.is_superseded().await {
         return Err(io::Error::other("that node has been superseded too"));
+    } else if site.is_retired() {
+        return Err(io::Error::other("that site has been retired"));
     }
     send(sender, &Ask::Begin(held)).await?;
     let doubts: Vec<DraftInDoubt> = ask(sender, Ask::Doubts).await?;
@@ -267,15 +248,13 @@ async fn take_in(site: &Site, peer: Peer, sender: &mut Delivery) -> io::Result<(
             ask::<()>(sender, Ask::SaveForgotten(versions.to_vec())).await?;
         }
         let files = Vec::from_iter(ops.into_iter().filter_map(file_made));
-        let (versions, _pins) = fetch(site, sender, &files).await?;
+        // A file that is damaged there will be missing, with a record.
+        let taken = inherit::take(site, sender, files.iter().map(|(_, content)| *content).collect()).await?;
+        let versions = Vec::from_iter(files.iter().filter(|it| taken.contains_key(&it.1)).map(|it| it.0));
         site.ingest(&[batch]).await.map_err(io::Error::other)?;
         site.land(&versions).await.map_err(io::Error::other)?;
     }
-    for files in block_in_place(|| awaited_from(site, peer.site)).chunks(FILES_AT_ONCE) {
-        let (versions, _pins) = fetch(site, sender, files).await?;
-        site.land(&versions).await.map_err(io::Error::other)?;
-    }
-    Ok(())
+    inherit::inherit(site, sender, Scrutiny::Known).await
 }
 
 /// Those of `author`'s drafts that this site cannot do without.
@@ -311,49 +290,4 @@ fn file_made(op: &Op) -> Option<(Seen, Content)> {
         Action::Create { body, .. } | Action::Write { body, .. } => op.made().zip(body.bytes_apart()),
         _ => None,
     }
-}
-
-/// The saves of `author` whose entries have come without their bytes, and all that are missing.
-fn awaited_from(site: &Site, author: SiteId) -> Vec<(Seen, Content)> {
-    let rows = site.view();
-    let view = rows.tree();
-    let wants =
-        view.sought(None).filter(|it| !it.stored && (it.author == author || view.is_missing(it.seen)));
-    wants.map(|want| (want.seen, want.content)).collect()
-}
-
-/// Makes those of `files` durable that the sender has whole, and returns them.
-async fn fetch(
-    site: &Site,
-    sender: &mut Delivery,
-    files: &[(Seen, Content)],
-) -> io::Result<(Vec<Seen>, Vec<Pin>)> {
-    let held: Vec<bool> = ask(sender, Ask::Holds(files.to_vec())).await?;
-    let (mut versions, mut contents, mut pins) = (Vec::new(), Vec::new(), Vec::new());
-    for (&(seen, content), _) in files.iter().zip(held).filter(|(_, is_held)| *is_held) {
-        if let Some(pin) = fetch_one(site, sender, content).await? {
-            versions.push(seen);
-            contents.push(content);
-            pins.push(pin);
-        }
-    }
-    site.secure_all(&contents, Purpose::Incoming).await.map_err(io::Error::other)?;
-    Ok((versions, pins))
-}
-
-/// Returns nothing for a file that is damaged there. That will be missing, with a record.
-async fn fetch_one(site: &Site, sender: &mut Delivery, content: Content) -> io::Result<Option<Pin>> {
-    let assembly = block_in_place(|| Assembly::new(site.content(), content, Purpose::Incoming));
-    let mut assembly = assembly.map_err(io::Error::other)?;
-    while !assembly.is_complete() {
-        let ids = assembly.request(BLOBS_AT_ONCE, BYTES_AT_ONCE);
-        if ids.is_empty() {
-            return Err(io::Error::other("some of a file's bytes were not sent"));
-        }
-        let Some(blobs) = ask::<Option<Vec<Blob>>>(sender, Ask::Blobs(content, ids)).await? else {
-            return Ok(None);
-        };
-        block_in_place(|| blobs.iter().try_for_each(|it| assembly.accept(it))).map_err(io::Error::other)?;
-    }
-    Ok(Some(assembly.finish()))
 }

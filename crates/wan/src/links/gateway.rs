@@ -56,19 +56,21 @@ impl Gateway {
             .endorsing_with(config.credentials.endorsing_key());
         distrust(&site, net);
         let trader = Arc::new(Trader::new(site.clone(), exchange));
+        let fetcher = Fetcher::new(site.clone(), meter.clone());
         let marks = Arc::new(Marks::new(
             site.clone(),
             net.site(),
             key,
             twins.clone(),
             meter.clone(),
+            fetcher.clone(),
             config.inquiries.clone(),
         ));
         Self {
             net: net.clone(),
             links: net.open_links(meter.cap(config.max_rate)),
             trader,
-            fetcher: Fetcher::new(site.clone(), meter.clone()),
+            fetcher,
             marks,
             crier: Crier::new(net.site()).into(),
             steward: Steward::new(net.site()).into(),
@@ -95,7 +97,7 @@ impl Gateway {
             impasses: self.trader.impasses(),
             meter: self.meter.reading(),
             diverged: self.trader.diverged(),
-            twins: self.twins.known(Instant::now()),
+            twins: self.site.view().twins(),
             transferring: self.trader.is_transferring(),
             progress: self.progress.lock().clone(),
         }
@@ -119,6 +121,7 @@ impl Gateway {
                 self.serve_links(),
                 self.steward.run(&self.site, &self.links, &self.marks, &self.fetcher),
                 self.watch_fleet(),
+                self.twins.remember(&self.site),
                 self.crier.run(&self.marks),
                 self.watch_primary(),
                 self.meter.run(&self.links, self.max_rate),
@@ -218,8 +221,9 @@ impl Gateway {
         let (mut before, mut logged) = (Contact::default(), HashSet::new());
         loop {
             self.links.set_routes(&self.routes());
-            self.links.set_taking_turns(&self.twins.known(Instant::now()));
             let now = self.contact();
+            let awaited = |site| now.progress.peers.get(&site).map_or(0, |peer| peer.bytes_in.left);
+            self.links.set_taking_turns(&self.twins.turns(Instant::now(), awaited));
             let added = |old: &[SiteId], new: &[SiteId]| -> Vec<String> {
                 new.iter().filter(|site| !old.contains(site)).map(|site| self.name(*site)).collect()
             };

@@ -1,7 +1,7 @@
 //! The part of a wait that goes by who holds some bytes, and not by who saved them.
 //!
 //! After a wait, a site may be switched off for good. So it must not be left with the only copy of anything: a file that
-//! it was passing on, a version that the fleet takes for missing, a save at one of two copies of the primary, or the
+//! it was passing on, a version that the fleet takes for missing, a save at one of two copies of a site, or the
 //! history that it kept as the primary.
 
 use std::collections::BTreeSet;
@@ -10,12 +10,14 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use hawser_content::Purpose;
 use hawser_model::{Content, Member, Seen, SiteId, SiteName};
+use hawser_replica::Vector;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
 use super::mark::Topic;
 use super::{Goal, Waiting};
+use crate::fetch::inherit::{self, Gap, Scrutiny};
 use crate::{HistoryError, Wan};
 
 const VERSIONS_PER_QUESTION: usize = 4096;
@@ -24,6 +26,12 @@ const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(20);
 
 type Versions = Vec<(Seen, Content)>;
+
+/// Says what is holding a wait up, for long enough to be read.
+async fn pause_after(error: HistoryError, progress: &watch::Sender<Waiting>) {
+    progress.send_modify(|waiting| *waiting = Waiting::Because(waiting.clone().into(), error.to_string()));
+    sleep(if matches!(error, HistoryError::Failed(_)) { ASK_AGAIN_AFTER / 4 } else { TRY_AGAIN_AFTER }).await;
+}
 
 impl Wan {
     /// Waits for the missing versions that any of `sites` holds, and for what those that are `named` hold of other sites' saves.
@@ -67,14 +75,13 @@ impl Wan {
         self.await_versions(stand_ins, Vec::new(), |view, seen| view.is_missing(seen), progress).await;
     }
 
-    /// At the primary, fetches the history of each of the `named` that has held the office. That reads through the whole
-    /// tree, so a node does it once in a tenure. What cannot be stored here is left, and `site retire` refuses to lose it.
+    /// At the primary, fetches the history of each of the `named` that has held the office. That goes through the whole tree.
     pub(super) async fn inherit_history(
         &self,
         named: &BTreeSet<&SiteName>,
         progress: &watch::Sender<Waiting>,
     ) {
-        let (forerunners, tenure) = block_in_place(|| {
+        let forerunners = block_in_place(|| {
             let rows = self.0.site.view();
             let view = rows.tree();
             let is_due = |it: &Member| {
@@ -83,16 +90,35 @@ impl Wan {
                     && view.has_authority(it.id)
                     && named.contains(&it.name)
             };
-            (Vec::from_iter(view.members().into_iter().filter(is_due)), view.regime().tenure)
+            Vec::from_iter(view.members().into_iter().filter(is_due))
         });
         for Member { id, .. } in forerunners {
-            while !self.0.inherited.lock().contains(&(id, tenure))
-                && !self.0.site.view().tree().is_retired(id)
+            while !self.0.site.view().tree().is_retired(id)
+                && let Err(error) = self.fetch_history_of(id, Scrutiny::Known, progress).await
             {
-                match self.fetch_history_of(id, progress).await {
-                    Ok(()) => self.0.inherited.lock().push((id, tenure)),
-                    Err(HistoryError::Away | HistoryError::Interrupted) => {}
-                    Err(HistoryError::Recall(_)) => break,
+                pause_after(error, progress).await;
+            }
+        }
+    }
+
+    /// Waits for the repair of what this node knows to be damaged, as far as any of `sites` has sound copies.
+    pub(super) async fn await_repairs(&self, sites: &BTreeSet<SiteId>, progress: &watch::Sender<Waiting>) {
+        if sites.len() < 2 || self.0.site.content().damaged().is_empty() {
+            return;
+        }
+        let mut damaged = self.gaps_of_site(Scrutiny::Known, |gap| gap == Gap::Damaged).await;
+        for &site in sites {
+            while site != self.0.net.site()
+                && !damaged.is_empty()
+                && !self.0.site.view().tree().is_retired(site)
+            {
+                progress.send_replace(Waiting::Nodes(format!(
+                    "{} damaged file(s) to be repaired",
+                    damaged.len()
+                )));
+                match self.mend_from(site, &mut damaged).await {
+                    Ok(()) => break,
+                    Err(error) => pause_after(error, progress).await,
                 }
             }
         }
@@ -160,37 +186,65 @@ impl Wan {
         self.0.site.land(&[seen]).await.ok()
     }
 
-    /// At the primary, those of `sites` that see two copies of it. Neither copy can see the other.
+    /// Those of `sites` that see two copies of this one. Neither copy can see the other. Only the primary asks more than the primary.
     pub(super) async fn witnesses_of_twin(&self, sites: &[Member], goal: Goal) -> Vec<SiteId> {
-        let (me, matters) =
-            (self.0.net.site(), goal == Goal::Committed && self.0.site.view().tree().is_primary());
+        let (me, primary) = (self.0.net.site(), self.0.site.view().tree().primary());
+        let matters =
+            |site: &SiteId| goal == Goal::Committed && *site != me && [me, *site].contains(&primary);
         let ask = async |site| {
             tokio::select! {
                 twins = self.report_of::<Vec<SiteId>>(site, Topic::Twins) => twins.contains(&me).then_some(site),
                 () = self.retirement_of(site) => None,
             }
         };
-        let others = sites.iter().map(|site| site.id).filter(|site| matters && *site != me);
+        let others = sites.iter().map(|site| site.id).filter(matters);
         join_all(others.map(ask)).await.into_iter().flatten().collect()
     }
 
-    /// That the primary holds a save means little while there are two. So this waits until `witness` has all that is here.
+    /// Whether `site` says now that it has the entries `ours`, and all that they show here.
+    pub async fn has_copies_at(&self, site: SiteId, ours: &Vector) -> bool {
+        if !self.mark_of(site).await.covers(ours) {
+            return false;
+        }
+        let lacking = self.lacking_at(site).await;
+        let is_here = |seen| self.0.site.view().tree().has_landed(seen);
+        block_in_place(|| lacking.versions().is_some_and(|mut lacked| !lacked.any(is_here)))
+    }
+
+    /// Has `witness` fetch those of `contents` that are sound at this site.
+    async fn bequeath(&self, witness: SiteId, mut contents: Vec<Content>) {
+        let site = &self.0.site;
+        loop {
+            if let Ok(held) = inherit::held(site, contents.clone()).await {
+                let damaged = site.beyond_neighbours(held.clone()).await;
+                contents = held.into_iter().filter(|content| !damaged.contains(content)).collect();
+                let kept = self.which_at(witness, &contents, Topic::Keep).await;
+                contents.retain(|content| !kept.contains(content));
+                if contents.is_empty() {
+                    return;
+                }
+            }
+            sleep(TRY_AGAIN_AFTER).await;
+        }
+    }
+
+    /// For one of two copies of a site. Waits until `witness` has all that is here, history too.
+    /// It cannot ask for that itself, since the other copy might answer.
     pub(super) async fn await_copies_at(&self, witness: SiteId, progress: &watch::Sender<Waiting>) {
         let copied = async {
             let ours = self.mark_of(self.0.net.site()).await;
             progress.send_replace(Waiting::Nodes(
-                "another site to fetch what this copy of the primary has".to_owned(),
+                "another site to fetch what this copy of the site has".to_owned(),
             ));
-            while !self.mark_of(witness).await.covers(&ours) {
+            while !self.has_copies_at(witness, &ours).await {
                 sleep(TRY_AGAIN_AFTER).await;
             }
-            loop {
-                let lacking = self.lacking_at(witness).await;
-                let is_here = |seen| self.0.site.view().tree().has_landed(seen);
-                if block_in_place(|| lacking.versions().is_some_and(|mut lacked| !lacked.any(is_here))) {
-                    return;
+            let mut after = None;
+            while let Some((last, past)) = block_in_place(|| inherit::past_after(&self.0.site, after)) {
+                for contents in past.chunks(inherit::CONTENTS_AT_ONCE) {
+                    self.bequeath(witness, contents.to_vec()).await;
                 }
-                sleep(TRY_AGAIN_AFTER).await;
+                after = Some(last);
             }
         };
         tokio::select! {

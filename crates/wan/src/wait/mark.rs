@@ -13,6 +13,7 @@ use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
+use hawser_content::{BlobId, Purpose};
 use hawser_model::codec::{self, DecodeError};
 use hawser_model::{Content, Seen, SiteId};
 use hawser_net::Lane;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 
+use crate::fetch::{Fetcher, inherit};
 use crate::hubs::{self, Plan, steward::Steward};
 use crate::links::twins::Twins;
 use crate::log::wire::compress::Unpacker;
@@ -66,6 +68,14 @@ pub(crate) enum Topic {
     Ledgers,
     /// Its [summary](super::summary), as a `Vec<u8>`.
     Summary,
+    /// Which of these it has, as a `Result<Vec<Content>, String>`. Unlike [`Self::Holds`], a no is certain.
+    Supplies(Vec<Content>),
+    /// Those of these of which it has a sound copy, as a `Result<Vec<Blob>, String>`.
+    Blobs(Vec<BlobId>),
+    /// For each of these, whether it has just read it, and found it sound and durable there, as a `Vec<bool>`.
+    Vouches(Vec<Content>),
+    /// The same, and it begins to fetch those that it lacks.
+    Keep(Vec<Content>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -132,6 +142,7 @@ pub(crate) struct Marks {
     key: SigningKey,
     twins: Arc<Twins>,
     meter: Arc<Meter>,
+    fetcher: Fetcher,
     inquiries: Inquiries,
     links: watch::Sender<HashMap<SiteId, mpsc::Sender<Message>>>,
     plan: watch::Sender<Plan>,
@@ -184,7 +195,20 @@ pub(crate) async fn report(site: Site, twins: &Twins, inquiries: &Inquiries, top
         }
         Topic::Ledgers => codec::encode(&metered::ledgers(&site.fresh().await)),
         Topic::Summary => codec::encode(&summary::own(inquiries).await),
-        Topic::Twins => codec::encode(&twins.known(Instant::now())),
+        Topic::Twins => codec::encode(&twins.testimony(&site).await),
+        Topic::Vouches(contents) | Topic::Keep(contents) => {
+            let is_kept = async |content| {
+                let _pin = site.content().pin(content);
+                site.try_hold(content).await && site.secure_all(&[content], Purpose::Incoming).await.is_ok()
+            };
+            codec::encode(&join_all(contents.into_iter().map(is_kept)).await)
+        }
+        Topic::Supplies(contents) => codec::encode(
+            &inherit::held(&site, contents).await.map_err(|error| format!("at that site, {error}")),
+        ),
+        Topic::Blobs(ids) => codec::encode(
+            &inherit::sound_blobs(&site, ids).await.map_err(|error| format!("at that site, {error}")),
+        ),
         Topic::Holds(contents) => {
             codec::encode(&join_all(contents.into_iter().map(|content| site.try_hold(content))).await)
         }
@@ -198,6 +222,7 @@ impl Marks {
         key: SigningKey,
         twins: Arc<Twins>,
         meter: Arc<Meter>,
+        fetcher: Fetcher,
         inquiries: Inquiries,
     ) -> Self {
         Self {
@@ -206,6 +231,7 @@ impl Marks {
             key,
             twins,
             meter,
+            fetcher,
             inquiries,
             links: watch::Sender::default(),
             plan: watch::Sender::default(),
@@ -248,12 +274,24 @@ impl Marks {
         self.links.borrow().get(&peer).is_some_and(|queue| queue.try_send(message).is_ok())
     }
 
+    /// Whether the answer would be content, and the rules let none cross to or from `peer`.
+    fn is_barred(&self, topic: &Topic, peer: SiteId) -> bool {
+        matches!(topic, Topic::Blobs(_)) && self.meter.standing().borrow().is_shut(peer)
+    }
+
     /// Asks until `site` answers, and returns its report, encoded.
     pub(crate) async fn ask(&self, site: SiteId, topic: Topic) -> Vec<u8> {
+        if self.is_barred(&topic, site) {
+            return codec::encode(&Err::<(), _>(
+                "a pause or a spent budget lets no content cross the link: see `hawser link`",
+            ));
+        }
         let (nonce, (reply_to, mut reply)) = (rand::random(), oneshot::channel());
         self.asking.lock().retain(|_, (.., reply_to)| !reply_to.is_closed());
         self.asking.lock().insert(nonce, (site, topic.clone(), reply_to));
-        let (mut links, mut pause) = (self.links.subscribe(), FIRST_RETRY);
+        // Each repetition is answered, and long answers would pile up on a slow link.
+        let mut pause = if matches!(topic, Topic::Blobs(_)) { ANSWER_LIMIT } else { FIRST_RETRY };
+        let mut links = self.links.subscribe();
         let mut plans = self.plan.subscribe();
         loop {
             let root = plans.borrow_and_update().root(site);
@@ -299,6 +337,7 @@ impl Marks {
             let (mut answers, mut stream) = (JoinSet::new(), None);
             loop {
                 match Message::unpack(&lane.rx.recv().await?, &mut stream)? {
+                    Message::Ask { topic, .. } if self.is_barred(&topic, peer) => {}
                     Message::Ask { nonce, site, topic, mut path, copies } => {
                         path.push(peer);
                         while answers.try_join_next().is_some() {}
@@ -363,6 +402,11 @@ impl Marks {
     async fn answer(self: Arc<Self>, nonce: u64, topic: Topic, path: Vec<SiteId>) {
         if let Topic::Ledgers = topic {
             self.meter.write_down().await;
+        }
+        if let Topic::Keep(contents) = &topic {
+            for &content in contents {
+                self.fetcher.recall(content).await;
+            }
         }
         let report = report(self.site.clone(), &self.twins, &self.inquiries, topic.clone()).await;
         let signature = self.key.sign(&statement(nonce, &topic, &report));

@@ -111,6 +111,7 @@ impl Wan {
         let rows = self.0.site.fresh().await;
         let me = rows.tree().site();
         drop(rows);
+        self.await_being_current(progress).await;
         let search = || Waiting::Nodes("this site to find out whether files went with a node".to_owned());
         self.until(progress, |_| self.0.site.may_have_lost_bytes().then(search)).await;
         // A site that has just joined may know of no member but the founder, which may be gone.
@@ -158,6 +159,7 @@ impl Wan {
         self.await_bytes(&sites, names.is_empty(), goal, progress).await;
         tracing::debug!("a wait has its bytes");
         self.await_holdings(&sites, &names, goal, progress).await;
+        self.await_repairs(&sites, progress).await;
         if goal == Goal::Committed {
             self.inherit_history(&names, progress).await;
         }
@@ -167,8 +169,18 @@ impl Wan {
             self.await_programs(progress).await;
         }
         self.0.site.settle().await;
+        self.await_being_current(progress).await;
         tracing::debug!("a wait has ended");
         Ok(())
+    }
+
+    /// Superseded nodes know neither what the site has saved, nor what has been committed.
+    async fn await_being_current(&self, progress: &watch::Sender<Waiting>) {
+        while self.0.site.is_superseded().await {
+            let what = "the fleet, which has gone on with other nodes as this site: see `hawser status`";
+            progress.send_replace(Waiting::Nodes(what.to_owned()));
+            tokio::time::sleep(Duration::from_millis(250)).await;
+        }
     }
 
     async fn await_programs(&self, progress: &watch::Sender<Waiting>) {
@@ -284,7 +296,8 @@ impl Wan {
         let mut positions = self.0.site.positions();
         while let Some(waiting) = block_in_place(|| obstacle(&self.0.site.view())) {
             progress.send_replace(waiting);
-            next_change(&mut positions).await;
+            // Not every obstacle is in the rows.
+            let _ = tokio::time::timeout(Duration::from_secs(1), next_change(&mut positions)).await;
         }
     }
 }

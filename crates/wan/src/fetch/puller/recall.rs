@@ -30,7 +30,8 @@ impl Puller {
         if self.store.holds(content).is_ok_and(|held| held) {
             return Recalled::Here;
         } else if self.unrecalled.remove(&key).is_some() {
-            return Recalled::Failed(RecallError::Nowhere);
+            let is_unasked = self.peers.keys().any(|peer| self.terms.standing.is_shut(*peer));
+            return Recalled::Failed(if is_unasked { RecallError::HeldBack } else { RecallError::Nowhere });
         } else if let Some(job) = self.jobs.get(&key) {
             return Recalled::Coming {
                 done_bytes: content.size.saturating_sub(job.assembly.missing_bytes()),
