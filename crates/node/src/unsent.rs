@@ -1,13 +1,19 @@
 //! What would be lost with this site's disks.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hawser_model::{Csn, Name, SiteId};
 use hawser_replica::Impasse;
+use hawser_tree::{Companion, Ino, View};
 use hawser_wan::{Contact, PeerProgress};
 use tokio::task::block_in_place;
+use tokio::time::timeout;
 
 use crate::serve::Node;
+
+/// A link that has died looks well for some time. So a site counts only if it answers, and is given this long.
+const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 
 /// What the list is for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,16 +33,29 @@ impl Node {
             rows = self.fresh().await?;
         }
         let contact = self.wan.contact().await.unwrap_or_default();
+        let (primary, held) = (rows.tree().primary(), rows.log().held());
+        let is_primary = rows.log().is_primary();
+        let ask = async {
+            match is_primary {
+                true if let Some(site) = caught_up(&contact) => self.wan.has_copies_at(site, &held).await,
+                true => false,
+                false if purpose == Purpose::Listing => true,
+                false => {
+                    trading(&contact).any(|site| *site == primary)
+                        && self.wan.is_running(primary).await == Some(true)
+                }
+            }
+        };
+        let is_vouched_for = timeout(ANSWER_LIMIT, ask).await.unwrap_or(false);
         Ok(block_in_place(|| {
             let (log, view) = (rows.log(), rows.tree());
             let others = view.members().into_iter().filter(|member| member.id != view.site());
-            let is_out_of_touch = self.site.is_retired()
-                || purpose == Purpose::Rescue && !trading(&contact).any(|site| *site == view.primary());
+            let is_out_of_touch = self.site.is_retired() || !is_vouched_for;
             let safe = if rows.may_give_way()
                 || contact.transferring && contact.impasses.values().any(|it| *it == Impasse::Fork)
             {
                 log.truncated().csn
-            } else if log.is_primary() && !has_passed_all_on(&contact) {
+            } else if log.is_primary() && !is_vouched_for {
                 // It may have been replaced or retired without knowing, and then its commits count for nothing.
                 others.map(|member| log.acknowledged_by(member.id)).max().unwrap_or(Csn(0))
             } else if !log.is_primary() && is_out_of_touch {
@@ -46,18 +65,34 @@ impl Node {
             } else {
                 log.csn()
             };
-            log.unsent(safe)
+            with_whole_databases(&view, log.unsent(safe))
         }))
     }
 }
 
-/// Whether some site that is linked has all of this one's commits, and their bytes.
-fn has_passed_all_on(contact: &Contact) -> bool {
+/// A database is of no use without its log or journal, nor those without it.
+fn with_whole_databases(view: &View, paths: Vec<Vec<Name>>) -> Vec<Vec<Name>> {
+    let mut whole = BTreeSet::new();
+    for path in paths {
+        let find = |dir, name| view.lookup(dir, name).map(|item| item.ino);
+        if let Ok(item) = path.iter().try_fold(Ino::ROOT, find).and_then(|ino| view.stat(ino)) {
+            let database = view.database_of(&item.place).map_or(item, |(_, database)| database);
+            let logs =
+                [Companion::Journal, Companion::Wal].map(|kind| view.companion_of(&database.place, kind));
+            whole.extend(logs.into_iter().flatten().chain([database]).filter_map(|it| view.path(it.ino)));
+        }
+        whole.insert(path);
+    }
+    Vec::from_iter(whole)
+}
+
+/// A linked site that seems to have all of this one's commits, and their bytes.
+fn caught_up(contact: &Contact) -> Option<SiteId> {
     let lacks_nothing = |peer: &PeerProgress| {
         peer.entries_out.is_some_and(|entries| entries.left == 0)
             && peer.bytes_out.is_none_or(|wait| wait.bytes.left == 0)
     };
-    trading(contact).any(|site| contact.progress.peers.get(site).is_some_and(lacks_nothing))
+    trading(contact).copied().find(|site| contact.progress.peers.get(site).is_some_and(lacks_nothing))
 }
 
 fn trading(contact: &Contact) -> impl Iterator<Item = &SiteId> {
