@@ -17,6 +17,8 @@ since compaction moves old files there. From its own disk, a node cannot tell a 
 A copy at the owner's own machine and path has replaced it, so it may add packs, and a restore in place needs no command until room is wanted back.
 The first guess was that this covered every existing test. One opened its backup at another path and expected it to write; it now restores in place.
 
+A disk claims only a prefix that has no packs: see [the rehearsed upgrade](bugs/rehearsed-upgrade-takes-live-nodes-bucket.md).
+
 **What is left.** An image of the whole machine with no pack behind is the owner too, until either writes a pack that the other sees. And the owner's
 compaction can take a pack from under a running copy, which then needs a restart.
 

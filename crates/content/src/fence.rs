@@ -7,6 +7,8 @@
 //! The bucket names its owner by what copying changes: the machine, the path and the directory's inode. An image of a
 //! whole machine keeps all three. So a disk that finds a pack which it did not write marks itself as a copy too.
 //!
+//! Where there are packs and no owner is named, nothing tells the original from a copy, so every disk only reads.
+//!
 //! For example, a backup that is tried on a spare machine finds another machine named, and only reads.
 
 use std::fs::{self, File};
@@ -19,7 +21,7 @@ use std::time::UNIX_EPOCH;
 
 use parking_lot::Mutex;
 
-use crate::RemoteOptions;
+use crate::{RemoteOptions, forgotten};
 
 const OWNER: &str = "owner";
 const MARK: &str = "copy";
@@ -31,7 +33,7 @@ pub enum BucketAccess {
     Owner,
     /// A copy that lies where the owner lay, as after a restore. It may add packs.
     AddOnly,
-    /// A copy elsewhere, beside which the owner may be running. Its new packs stay on its disk.
+    /// A disk that may be a copy elsewhere, beside which the owner may be running. Its new packs stay on its disk.
     ReadOnly,
 }
 
@@ -74,19 +76,18 @@ impl Fence {
         *self.last_access.lock()
     }
 
-    /// Asks the bucket, since another disk may have taken it over. One that names no owner is claimed.
-    pub fn ask(&self) -> io::Result<BucketAccess> {
-        let owner = self.options.bucket.get(&self.key(), None)?.filter(|text| text.starts_with(b"place "));
-        let access = match owner.as_ref().map(|text| text.strip_prefix(self.place.as_bytes())) {
-            Some(None) => BucketAccess::ReadOnly,
-            _ if self.is_marked.load(Relaxed) => BucketAccess::AddOnly,
-            Some(Some(directory)) if directory != self.directory.as_bytes() => BucketAccess::AddOnly,
-            Some(Some(_)) => BucketAccess::Owner,
-            // A full bucket must not keep the deletes out that would make room for the claim.
-            None => match self.claim() {
-                Err(error) if !hawser_reserve::is_full(&error) => return Err(error),
-                _ => BucketAccess::Owner,
-            },
+    /// Asks the bucket, since another disk may have taken it over. `is_unused` says that this disk has moved nothing there.
+    pub fn ask(&self, is_unused: bool) -> io::Result<BucketAccess> {
+        let mut owner = self.options.bucket.get(&self.key(), None)?;
+        if !owner.as_deref().is_some_and(names_a_disk) && is_unused && !self.has_packs()? {
+            owner = Some(self.claim(owner.is_none())?);
+        }
+        let access = match owner.as_ref().and_then(|text| text.strip_prefix(self.place.as_bytes())) {
+            None => BucketAccess::ReadOnly,
+            Some(directory) if directory == self.directory.as_bytes() && !self.is_marked.load(Relaxed) => {
+                BucketAccess::Owner
+            }
+            Some(_) => BucketAccess::AddOnly,
         };
         *self.last_access.lock() = Some(access);
         Ok(access)
@@ -101,20 +102,36 @@ impl Fence {
 
     /// Makes this disk the owner.
     pub fn take_over(&self) -> io::Result<()> {
-        self.claim()?;
+        self.claim(false)?;
         match fs::remove_file(self.dir.join(MARK)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => File::open(&self.dir)?.sync_all()?,
         }
         self.is_marked.store(false, Relaxed);
-        self.ask().map(drop)
+        match self.ask(false)? {
+            BucketAccess::Owner => Ok(()),
+            _ => Err(io::Error::other("the bucket still names another owner")),
+        }
     }
 
-    fn claim(&self) -> io::Result<()> {
-        self.options.bucket.put(&self.key(), format!("{}{}", self.place, self.directory).as_bytes())
+    fn has_packs(&self) -> io::Result<bool> {
+        Ok(!forgotten::listed(&self.options)?.is_empty())
+    }
+
+    /// Returns whom the bucket names afterwards. A claim that `is_first` gives way to one that came between.
+    fn claim(&self, is_first: bool) -> io::Result<Vec<u8>> {
+        let (bucket, key) = (&self.options.bucket, self.key());
+        let text = format!("{}{}", self.place, self.directory).into_bytes();
+        if is_first { bucket.put_new(&key, &text) } else { bucket.put(&key, &text) }?;
+        let named = bucket.get(&key, None)?.filter(|text| names_a_disk(text));
+        named.ok_or_else(|| io::Error::other(format!("{key} does not read back")))
     }
 
     fn key(&self) -> String {
         format!("{}/{OWNER}", self.options.prefix)
     }
+}
+
+fn names_a_disk(text: &[u8]) -> bool {
+    text.starts_with(b"place ")
 }

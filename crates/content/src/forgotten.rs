@@ -4,6 +4,7 @@
 //! since. They are taken in at a start. If the bucket was down then, the node may since have given their
 //! numbers to packs of its own.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 
@@ -27,21 +28,41 @@ pub(crate) fn has_more(pack: PackId, copy: Vec<u8>, other: &[u8]) -> bool {
     })
 }
 
+/// The packs that the bucket's listing names, with their keys and lengths.
+pub(crate) fn listed(options: &RemoteOptions) -> io::Result<Vec<(PackId, String, u64)>> {
+    let prefix = format!("{}/", options.prefix);
+    let as_pack = |(key, length): (String, u64)| match layout::parse(key.strip_prefix(&prefix)?)? {
+        (pack, Kind::Pack) => Some((pack, key, length)),
+        _ => None,
+    };
+    Ok(options.bucket.list(&prefix)?.into_iter().filter_map(as_pack).collect())
+}
+
 pub(crate) fn find(options: &RemoteOptions, layout: &Layout) -> io::Result<Vec<Forgotten>> {
-    let (prefix, mut found) = (format!("{}/", options.prefix), Vec::new());
-    for (key, length) in options.bucket.list(&prefix)? {
-        let Some((pack, Kind::Pack)) = key.strip_prefix(&prefix).and_then(layout::parse) else { continue };
+    let mut found = Vec::new();
+    for (pack, key, length) in listed(options)? {
         let (is_forgotten, has_namesake) = match fs::read(layout.path(pack, Kind::Pack)) {
             Ok(here) => {
                 let there = options.bucket.get(&key, None)?.unwrap_or_default();
                 (has_more(pack, there.clone(), &here), has_more(pack, here, &there))
             }
+            // A listing may still name what has been deleted.
             Err(error) => (
-                error.kind() == ErrorKind::NotFound && !layout.path(pack, Kind::Stub(length)).exists(),
+                error.kind() == ErrorKind::NotFound
+                    && !layout.path(pack, Kind::Stub(length)).exists()
+                    && options.bucket.get(&key, Some(0..1))?.is_some(),
                 false,
             ),
         };
         found.extend(is_forgotten.then_some(Forgotten { pack, length, has_namesake }));
+    }
+    if !found.is_empty() {
+        // No disk replaces an object by a part of it, so one that is shorter than its stub is only damaged.
+        let stubs = HashMap::<_, _>::from_iter(layout.files()?.into_iter().filter_map(|file| match file {
+            (pack, Kind::Stub(length)) => Some((pack, length)),
+            _ => None,
+        }));
+        found.retain(|it| stubs.get(&it.pack).is_none_or(|known| it.length > *known));
     }
     Ok(found)
 }

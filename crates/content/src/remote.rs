@@ -162,7 +162,7 @@ impl Remote {
 
     /// Sees whether the bucket answers and is the right one, and what this disk may do there.
     pub fn probe(&self) -> io::Result<BucketAccess> {
-        self.note(self.find_marker().and_then(|()| self.fence.ask()))
+        self.note(self.find_marker().and_then(|()| self.fence.ask(self.count() == 0)))
     }
 
     /// Until this disk knows all packs, a missing object is no loss, and no number is known to be free.

@@ -321,3 +321,40 @@ fn an_owner_that_finds_a_pack_of_its_twins_stops_deleting() {
     bucket.put("node/0000000900.pack", b"from a running image of this machine").unwrap();
     assert!(!harms(&store, &bucket));
 }
+
+#[test]
+fn packs_without_an_owner_are_only_read_until_a_disk_takes_over() {
+    for (owner, fault) in [(None, None), (Some(b"garbled"), None), (None, Some(Fault::Full))] {
+        let (dir, spare, bucket) = (TempDir::new().unwrap(), TempDir::new().unwrap(), Arc::<Map>::default());
+        let old = save_to_bucket(&open_on(dir.path(), &bucket), 1);
+        copy_files(dir.path(), spare.path());
+        bucket.delete("node/owner").unwrap();
+        owner.into_iter().for_each(|text| bucket.put("node/owner", text).unwrap());
+        *bucket.fault.lock() = fault;
+        let before = bucket.objects.lock().clone();
+        let [copy, original] = [&spare, &dir].map(|dir| open_on(dir.path(), &bucket));
+        for store in [&copy, &original] {
+            save_to_bucket(store, 2);
+            assert_reads(store, old, &noise(1, MIB));
+            assert!(!harms(store, &bucket) && *bucket.objects.lock() == before);
+        }
+        *bucket.fault.lock() = None;
+        original.take_over_bucket().unwrap();
+        assert!(!harms(&copy, &bucket) && harms(&original, &bucket));
+    }
+}
+
+#[test]
+fn a_copy_from_before_the_first_pack_moved_claims_nothing() {
+    let (dir, spare, bucket) = (TempDir::new().unwrap(), TempDir::new().unwrap(), Arc::<Map>::default());
+    let store = open_on(dir.path(), &bucket);
+    store.save(&noise(1, MIB / 8)).unwrap();
+    store.sync().unwrap();
+    drop(store);
+    copy_files(dir.path(), spare.path());
+    assert_eq!(open_on(dir.path(), &bucket).offload().unwrap(), 1);
+    bucket.delete("node/owner").unwrap();
+    let copy = open_on(spare.path(), &bucket);
+    copy.offload().unwrap();
+    assert!(!harms(&copy, &bucket));
+}
