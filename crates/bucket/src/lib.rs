@@ -4,6 +4,7 @@
 //! A request is sent again only if it was signed for the wrong time. Otherwise the store knows which callers can wait.
 
 mod listing;
+mod patience;
 
 use std::fmt;
 use std::io::{self, ErrorKind};
@@ -16,6 +17,8 @@ use jiff::{SignedDuration, Timestamp};
 use rusty_s3::{Credentials, S3Action, UrlStyle};
 use ureq::http::{HeaderName, Method, Request, StatusCode, header};
 use ureq::tls::{RootCerts, TlsConfig};
+
+use patience::Patience;
 
 const SIGNATURE_LIFE: Duration = Duration::from_secs(900);
 
@@ -48,6 +51,7 @@ pub struct S3 {
     agent: ureq::Agent,
     /// How far the server's clock is ahead. A signature must go by that, and a node's may be days out.
     skew_seconds: AtomicI64,
+    patience: Patience,
 }
 
 impl S3 {
@@ -72,7 +76,13 @@ impl S3 {
             .max_idle_connections(IDLE_CONNECTIONS)
             .max_idle_connections_per_host(IDLE_CONNECTIONS);
         let credentials = Credentials::from_env().ok_or(Error::NoKeys)?;
-        Ok(Self { bucket, credentials, agent: config.build().into(), skew_seconds: 0.into() })
+        Ok(Self {
+            bucket,
+            credentials,
+            agent: config.build().into(),
+            skew_seconds: 0.into(),
+            patience: Patience::new(BLOB_DEADLINE..PACK_DEADLINE),
+        })
     }
 
     /// `None` if the bucket is there and the object is not.
@@ -137,13 +147,17 @@ impl hawser_content::Bucket for S3 {
     }
 
     fn get(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
-        let deadline = if range.is_some() { BLOB_DEADLINE } else { PACK_DEADLINE };
-        let range = range.map(|range| (header::RANGE, format!("bytes={}-{}", range.start, range.end - 1)));
-        self.send(Method::GET, self.bucket.get_object(Some(&self.credentials), key), range, None, deadline)
+        let action = self.bucket.get_object(Some(&self.credentials), key);
+        let Some(range) = range else { return self.send(Method::GET, action, None, None, PACK_DEADLINE) };
+        let range = format!("bytes={}-{}", range.start, range.end - 1);
+        self.patience.with(format!("get {key} {range}"), |deadline| {
+            self.send(Method::GET, action, Some((header::RANGE, range)), None, deadline)
+        })
     }
 
     fn list(&self, prefix: &str) -> io::Result<Vec<(String, u64)>> {
         listing::all(|token| {
+            let request = format!("list {prefix} {token:?}");
             // The bucket itself, with these parameters, is `ListObjectsV2`.
             let mut action = self.bucket.get_object(Some(&self.credentials), "");
             action.query_mut().insert("list-type", "2");
@@ -151,7 +165,8 @@ impl hawser_content::Bucket for S3 {
             if let Some(token) = token {
                 action.query_mut().insert("continuation-token", token);
             }
-            Ok(self.send(Method::GET, action, None, None, BLOB_DEADLINE)?.unwrap_or_default())
+            let send = |deadline| self.send(Method::GET, action, None, None, deadline);
+            Ok(self.patience.with(request, send)?.unwrap_or_default())
         })
     }
 
