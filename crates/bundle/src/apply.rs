@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::{block_in_place, yield_now};
 
+use crate::early::Early;
 use crate::notes::Note;
 use crate::part::{self, Reader, Record};
 use crate::{Error, Progress};
@@ -49,6 +50,8 @@ struct Applier<'a> {
     /// It may go on in the next part.
     file: Option<Incoming>,
     whole: Vec<Incoming>,
+    /// Something in the present part needs what has not come yet.
+    is_early: bool,
 }
 
 /// Takes in all the parts in `dirs`. A bad one is counted in `progress`, and the rest are still used.
@@ -62,24 +65,36 @@ pub async fn apply(
     let (note, paths) = (Note::open(notes, "apply")?, part::gather(dirs)?);
     progress.send_modify(|progress| part::note_gaps(&paths, progress));
     let mut done: BTreeSet<OsString> = note.load().unwrap_or_default();
-    let (broken, batches, batches_bytes, file, whole) = Default::default();
-    let mut applier =
-        Applier { site, credentials, unfinished, broken, progress, batches, batches_bytes, file, whole };
-    for path in paths {
+    let mut early = Early::load(note.beside("early")?);
+    let (broken, batches, batches_bytes, file, whole, is_early) = Default::default();
+    let mut applier = Applier {
+        site,
+        credentials,
+        unfinished,
+        broken,
+        progress,
+        batches,
+        batches_bytes,
+        file,
+        whole,
+        is_early,
+    };
+    for path in &paths {
         let name = path.file_name().expect("it was listed").to_owned();
         if done.contains(&name) {
             progress.send_modify(|progress| progress.resumed_parts += 1);
             continue;
         }
-        let read = applier.read(&path).await;
+        let read = applier.read(path).await;
         // All that came before a fault is sound.
-        match read.and(applier.flush(&path).await) {
+        match read.and(applier.flush(path).await) {
             Ok(()) => progress.send_modify(|progress| progress.parts += 1),
             Err(error @ (Error::Damaged(..) | Error::Foreign(_) | Error::Io(..))) => {
                 progress.send_modify(|progress| progress.fail(error))
             }
             Err(error) => return Err(error),
         }
+        early.set(path, std::mem::take(&mut applier.is_early))?;
         // Parts after a bad one may have needed it, so they are read again next time.
         if progress.borrow().failures == 0 && applier.broken.is_empty() {
             done.insert(name);
@@ -88,6 +103,11 @@ pub async fn apply(
         }
     }
     block_in_place(|| applier.report_what_is_lacking());
+    for (bundle, number) in early.take_due(&paths)? {
+        let advice = "apply its disk again, and those after it";
+        progress
+            .send_modify(|it| it.fail(format!("part {number} of bundle {bundle} came too early: {advice}")));
+    }
     note.discard();
     Ok(())
 }
@@ -133,6 +153,7 @@ impl Applier<'_> {
                 Record::File(seen) => {
                     self.ingest(path).await?;
                     unknown += u64::from(!self.begin_file(seen)?);
+                    self.is_early |= unknown > 0;
                 }
                 Record::Blob(blob) => block_in_place(|| self.store(&blob, &reader))?,
                 Record::Label(_) | Record::End => return Err(reader.damaged("has a second label")),
@@ -191,6 +212,7 @@ impl Applier<'_> {
             return Ok(());
         }
         self.site.ingest(&batches).await.map_err(|refusal| {
+            self.is_early = true;
             Error::Damaged(path.to_owned(), format!("was altered, or needs an earlier part: {refusal}"))
         })?;
         let entries = batches.iter().flat_map(Batch::entries).count();
@@ -230,7 +252,7 @@ impl Applier<'_> {
         match self.site.content().put(blob, Purpose::Incoming) {
             Ok(pin) => file.pins.push(pin),
             // That is on another disk, or in an earlier version that this site was taken to have. The file stays unfinished.
-            Err(hawser_content::Error::Missing(_)) => {}
+            Err(hawser_content::Error::Missing(_)) => self.is_early = true,
             Err(error @ hawser_content::Error::Invalid { .. }) => {
                 return Err(reader.damaged(format!("was altered ({error})")));
             }

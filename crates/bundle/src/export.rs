@@ -217,11 +217,14 @@ impl Exporter<'_> {
         let _pin = store.pin(content);
         let list = || {
             let base = self.cursor.lacking.base(&self.site.view().tree(), seen);
-            store.blobs_beyond(content, base, MAX_BLOBS)
+            // Damage to the earlier version must not keep this one back.
+            store
+                .blobs_beyond(content, base, MAX_BLOBS)
+                .or_else(|_| store.blobs_beyond(content, None, MAX_BLOBS))
         };
         let Some(blobs) = self.mending(seen, content, list).await? else { return Ok(()) };
         let Some(blobs) = blobs else {
-            self.progress.send_modify(|progress| progress.fail(format!("{} is too large", content.id)));
+            self.leave_out(seen, content, "it is too large");
             return Ok(());
         };
         let written = self.cursor.written.get(&seen).copied().unwrap_or(0);
@@ -252,16 +255,24 @@ impl Exporter<'_> {
         if let Ok(found) = block_in_place(&read) {
             return Ok(Some(found));
         }
-        match self.site.hold(content).await {
-            Ok(()) => return Ok(Some(block_in_place(read)?)),
-            Err(BytesError::Lost) => {}
+        let why = match self.site.hold(content).await {
+            // What is held may still be damaged.
+            Ok(()) => match block_in_place(read) {
+                Ok(found) => return Ok(Some(found)),
+                Err(error) => error.to_string(),
+            },
+            Err(lost @ BytesError::Lost) => lost.to_string(),
             Err(error) => return Err(error.into()),
-        }
+        };
         // It may just have been saved over, and reclaimed.
         if self.site.view().tree().readable_of(seen.object).contains(&(seen, content)) {
-            self.progress
-                .send_modify(|progress| progress.fail(format!("{}: {}", content.id, BytesError::Lost)));
+            self.leave_out(seen, content, &why);
         }
         Ok(None)
+    }
+
+    fn leave_out(&self, seen: Seen, content: Content, why: &str) {
+        let file = self.site.view().tree().label_of(seen.object, content);
+        self.progress.send_modify(|progress| progress.fail(format!("{file} is left out: {why}")));
     }
 }

@@ -6,6 +6,7 @@
 //! from an exporter that it would accept a link from. Taking in any of it twice changes nothing.
 
 mod apply;
+mod early;
 mod export;
 mod notes;
 mod part;

@@ -1,6 +1,6 @@
 //! What a node remembers of an interrupted run. It is not on the removable disks, since those change.
 //!
-//! Losing a note costs only the work that it would have saved.
+//! Losing a note costs only the work that it would have saved, or a reminder.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -13,7 +13,7 @@ use crate::{Error, at};
 
 pub(crate) struct Note {
     path: PathBuf,
-    _lock: File,
+    lock: File,
 }
 
 impl Note {
@@ -21,7 +21,15 @@ impl Note {
     pub fn open(dir: &Path, name: &str) -> Result<Self, Error> {
         let lock = fs::create_dir_all(dir).and_then(|()| File::open(dir)).map_err(at(dir))?;
         lock.try_lock().map_err(|_| Error::Busy)?;
-        Ok(Self { path: dir.join(name), _lock: lock })
+        Ok(Self { path: dir.join(name), lock })
+    }
+
+    /// Another note in the same directory, under the same lock.
+    pub fn beside(&self, name: &str) -> Result<Self, Error> {
+        Ok(Self {
+            path: self.path.with_file_name(name),
+            lock: self.lock.try_clone().map_err(at(&self.path))?,
+        })
     }
 
     pub fn load<T: DeserializeOwned>(&self) -> Option<T> {

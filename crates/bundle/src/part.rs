@@ -79,13 +79,15 @@ pub(crate) fn gather(dirs: &[PathBuf]) -> Result<Vec<PathBuf>, Error> {
     Ok(paths)
 }
 
+/// What a part's name says: its bundle, its number, and whether it is the last.
+pub(crate) fn place(path: &Path) -> Option<(String, u64, bool)> {
+    let (bundle, rest) = path.file_stem()?.to_str()?.split_once('-')?;
+    Some((bundle.to_owned(), rest.trim_end_matches(LAST).parse().ok()?, rest.ends_with(LAST)))
+}
+
 /// Reports the parts that are missing between those in `paths`, and whether others come before or after them.
 pub(crate) fn note_gaps(paths: &[PathBuf], progress: &mut Progress) {
-    let place = |path: &PathBuf| {
-        let (bundle, rest) = path.file_stem()?.to_str()?.split_once('-')?;
-        Some((bundle.to_owned(), rest.trim_end_matches(LAST).parse::<u64>().ok()?, rest.ends_with(LAST)))
-    };
-    let places: Vec<_> = paths.iter().filter_map(place).collect();
+    let places: Vec<_> = paths.iter().filter_map(|path| place(path)).collect();
     for parts in places.chunk_by(|a, b| a.0 == b.0) {
         for pair in parts.windows(2).filter(|pair| pair[1].1 > pair[0].1.saturating_add(1)) {
             progress.fail(format!(

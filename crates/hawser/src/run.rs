@@ -54,6 +54,12 @@ pub(crate) fn seed(args: args::Seed) -> Result<()> {
     let made = hawser_node::seed(&args.node.data, &args.to, copied)?;
     say!("The seed holds {} files and directories, in {}.", made.items, crate::print::size(made.bytes));
     say!("Next: carry it to the new site, and add --seed DIR to `hawser join`.");
+    made.damaged.iter().for_each(|file| say!("Damaged: {}", crate::escape::plain(file)));
+    ensure!(
+        made.damaged.is_empty(),
+        "a site that starts from this seed must get those over its link\nhint: serve this node, run `hawser verify`, \
+         and make another seed"
+    );
     Ok(())
 }
 

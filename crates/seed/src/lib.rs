@@ -10,6 +10,7 @@
 mod files;
 mod manifest;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -17,7 +18,7 @@ use ed25519_dalek::SigningKey;
 use hawser_model::{Content, Genesis};
 use hawser_site::{CONTENT_DIR, ROWS_DIR};
 use hawser_store::{Snapshot, Store};
-use hawser_tree::{Need, View};
+use hawser_tree::{Holding, Need, View};
 use rayon::prelude::*;
 
 use manifest::Manifest;
@@ -55,12 +56,14 @@ pub enum Error {
 }
 
 /// What a seed holds.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Summary {
     /// Files, directories and links.
     pub items: u64,
     /// Its size.
     pub bytes: u64,
+    /// The files and old versions whose bytes were damaged at the node, and so are in the seed.
+    pub damaged: BTreeSet<String>,
 }
 
 /// Makes a seed in the empty directory `seed`, from the stores of a stopped node of the primary site.
@@ -87,16 +90,15 @@ pub fn make(
         return Err(Error::Behind("it holds entries that it has yet to commit"));
     }
     hawser_site::disown(&mut store, key).map_err(files::at(seed))?;
-    require_bytes(
-        store.snapshot(),
-        &hawser_content::Store::open(&seed.join(CONTENT_DIR), Default::default())?,
-    )?;
+    let content = hawser_content::Store::open(&seed.join(CONTENT_DIR), Default::default())?;
+    require_bytes(store.snapshot(), &content)?;
+    let damaged = find_damage(&View::new(store.snapshot()), &content)?;
     let items = View::new(store.snapshot()).totals().items - 1;
-    drop(store);
+    drop((store, content));
 
     let manifest = Manifest::of(seed)?;
     manifest.write(seed, key)?;
-    Ok(Summary { items, bytes: manifest.bytes() })
+    Ok(Summary { items, bytes: manifest.bytes(), damaged })
 }
 
 /// The rows say what the site holds, and one node of several may not have been sent all of that yet.
@@ -114,6 +116,22 @@ fn require_bytes(rows: &Snapshot, content: &hawser_content::Store) -> Result<(),
             content.holds(bytes)?.then_some(()).ok_or(Error::Behind("it lacks the bytes of some files"))
         })
     })
+}
+
+/// The manifest vouches for the packs as they are, so every blob is first checked against its own hash.
+fn find_damage(view: &View, content: &hawser_content::Store) -> Result<BTreeSet<String>, Error> {
+    let mut damaged = BTreeSet::new();
+    if content.scrub(None, u64::MAX)?.damaged.is_empty() {
+        return Ok(damaged);
+    }
+    for Holding { object, needs, past, .. } in view.holdings(None) {
+        for bytes in needs.iter().map(|(bytes, _)| *bytes).chain(past.iter().map(|past| past.content)) {
+            if content.is_stored(bytes.into())? && !content.find_damage_in(bytes)?.is_empty() {
+                damaged.insert(view.label_of(object, bytes));
+            }
+        }
+    }
+    Ok(damaged)
 }
 
 /// A seed that looks complete. Nothing here changes it, so it can start any number of sites.

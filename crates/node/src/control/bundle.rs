@@ -84,10 +84,13 @@ impl Node {
             return Err(format!("this is {name}\nhint: name the site that the disks will go to"));
         }
         drop(rows);
-        if let Some(csn) = since {
-            return Ok(Lacking::after(csn));
+        if since.is_none()
+            && let Ok(lacking) = tokio::time::timeout(ASK_FOR, self.wan.lacking_at(site)).await
+        {
+            return Ok(lacking);
         }
-        let answer = tokio::time::timeout(ASK_FOR, self.wan.lacking_at(site)).await;
-        Ok(answer.unwrap_or_else(|_| Lacking::after(self.site.view().log().acknowledged_by(site))))
+        let rows = self.site.view();
+        let csn = since.unwrap_or_else(|| rows.log().acknowledged_by(site));
+        Ok(block_in_place(|| Lacking::guessed(csn, &rows.tree())))
     }
 }

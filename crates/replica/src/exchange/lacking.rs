@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::{Content, Csn, Op, Origin, Seen};
+use hawser_model::{Action, Content, Csn, Op, Origin, Seen};
 use hawser_tree::View;
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +38,18 @@ impl Lacking {
         lacking
     }
 
-    /// For a site of which it is only known that it has come to `csn`.
+    /// For a site that cannot be asked, and that waits for no bytes up to `csn`. Nobody waits for a missing version, and
+    /// any that the primary is not known to hold may have been declared so.
+    pub fn guessed(csn: Csn, view: &View) -> Self {
+        let mut lacking = Self::after(csn);
+        for newest in view.unstored() {
+            let shown = view.readable_of(newest.object).into_iter().map(|(seen, _)| seen);
+            shown.filter(|seen| !view.is_stored(*seen)).for_each(|seen| lacking.include(seen));
+        }
+        lacking
+    }
+
+    /// For a site that has all entries up to `csn`, with their bytes.
     pub fn after(csn: Csn) -> Self {
         let mut lacking = Self::default();
         lacking.feed.csn = csn;
@@ -50,6 +61,12 @@ impl Lacking {
         self.is_below_floor |= self.feed.csn < log.floor();
         let batch = self.feed.next(log, keys)?;
         batch.entries().flat_map(|entry| &entry.ops).filter_map(Op::made).for_each(|seen| self.include(seen));
+        // A version that was missing, or its stand-in, has been found long after its own entry.
+        for Op { seen, action } in batch.entries().flat_map(|entry| &entry.ops) {
+            if *action == Action::Stored && !log.view.once_missing(seen.object).is_empty() {
+                self.named.entry(*seen).or_default();
+            }
+        }
         Some(batch)
     }
 

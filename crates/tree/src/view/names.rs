@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use hawser_model::{Attrs, Name, ObjectId};
+use hawser_model::{Attrs, Content, Name, ObjectId};
 
 use super::View;
 use crate::shown::conflict_name::{self, Label, Original};
@@ -260,6 +260,16 @@ impl View<'_> {
         }
         let top = Thing::alone(top).as_directory();
         Some(below.into_iter().rev().fold(top, |dir, face| self.directory_in(&dir, face)))
+    }
+
+    /// What to call some content of an object in a message: its path, or else the name that its file had last.
+    pub fn label_of(&self, id: ObjectId, content: Content) -> String {
+        if let Some(path) = self.path_of(id, content) {
+            return Vec::from_iter(path.iter().map(|name| String::from_utf8_lossy(name.as_bytes())))
+                .join("/");
+        }
+        let name = self.object(id).and_then(|it| Some(it.branches.first()?.place.name.to_string()));
+        format!("an old version of {}", name.as_deref().unwrap_or("a file"))
     }
 
     fn directory_in(&self, parent: &Directory, face: Face) -> Directory {
