@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use hawser_model::{Attrs, Body, Name, ObjectId, Time, codec};
+use hawser_tree::storage::Key;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -18,10 +19,14 @@ use crate::Error;
 /// The id of the source's top.
 pub(super) const TOP: u64 = 0;
 
-/// The first byte of a key: of a record by its id, or of an id by its name or by the source's inode number.
+/// The first byte of a key: of a record by its id, or of an id by its name, by the source's inode number or by its twin.
 const RECORD: u8 = b'r';
 const NAME: u8 = b'n';
 const NUMBER: u8 = b'i';
+const TWIN: u8 = b't';
+
+/// Earlier releases wrote no [`TWIN`] keys. This key says that they have been made up for.
+const HAS_TWINS: &[u8] = b"has twins";
 
 /// One thing as the source has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +71,13 @@ impl Memory {
         })?;
         let rows = database.keyspace("things", KeyspaceCreateOptions::default)?;
         let last = rows.prefix([RECORD]).next_back().map(|row| decode::<Thing>(&row.value()?)).transpose()?;
+        if !rows.contains_key(HAS_TWINS)? {
+            for row in rows.prefix([RECORD]) {
+                let thing: Thing = decode(&row.value()?)?;
+                twin_key(&thing).map_or(Ok(()), |key| rows.insert(key, codec::encode(&thing.id)))?;
+            }
+            rows.insert(HAS_TWINS, [])?;
+        }
         Ok(Self {
             database,
             rows,
@@ -101,7 +113,16 @@ impl Memory {
     }
 
     pub fn within(&self, directory: u64) -> Result<Vec<Thing>, Error> {
-        let rows = self.rows.prefix(key(NAME, directory, None));
+        self.all_under(key(NAME, directory, None))
+    }
+
+    /// The things whose twins are sides of `object`.
+    pub fn twinned_with(&self, object: ObjectId) -> Result<Vec<Thing>, Error> {
+        self.all_under(twins_prefix(object))
+    }
+
+    fn all_under(&self, prefix: Vec<u8>) -> Result<Vec<Thing>, Error> {
+        let rows = self.rows.prefix(prefix);
         rows.map(|row| self.get(decode(&row.value()?)?)).filter_map(Result::transpose).collect()
     }
 
@@ -175,5 +196,13 @@ fn key(kind: u8, number: u64, name: Option<&Name>) -> Vec<u8> {
 
 fn index_keys(thing: &Thing) -> impl Iterator<Item = Vec<u8>> {
     let by_name = thing.place.iter().map(|(parent, name)| key(NAME, *parent, Some(name)));
-    by_name.chain([key(NUMBER, thing.inode.number, None)])
+    by_name.chain([key(NUMBER, thing.inode.number, None)]).chain(twin_key(thing))
+}
+
+fn twins_prefix(object: ObjectId) -> Vec<u8> {
+    [&[TWIN], Key::of(object).as_ref()].concat()
+}
+
+fn twin_key(thing: &Thing) -> Option<Vec<u8>> {
+    thing.twin.as_ref().map(|(object, _)| [&twins_prefix(*object)[..], &thing.id.to_be_bytes()].concat())
 }

@@ -8,7 +8,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use hawser_content::{Purpose, Saved};
-use hawser_model::{Attrs, Body};
+use hawser_model::{Attrs, Body, Place};
 use hawser_replica::{Command, Refusal, Reply};
 use hawser_tree::{At, Call, CallError, Companion, Imported, Ino, Item, Plan, Protection, Shipment};
 use tokio::runtime::Handle;
@@ -28,6 +28,8 @@ const BYTES_AT_ONCE: u64 = 64 << 20;
 const UNMADE: Ino = Ino(0);
 
 const IN_USE: &str = "a program at this site is using it";
+const BESIDE_DATABASE: &str =
+    "in the tree that name belongs to a database that is in use, or that has left a -wal or -journal file";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Effect {
@@ -80,12 +82,21 @@ impl Pass {
     }
 
     /// What stands for `thing` in the tree: its twin, wherever that is, or else its like at its place.
+    /// No file stands for two, or the edit of one would replace the bytes of the other.
     pub(super) fn shown(&self, thing: &Thing) -> Result<Option<Item>, Error> {
         match self.twin(thing) {
             None if thing.place.is_none() => Ok(self.destination(self.mirror.to.len())),
-            None => Ok(self.place_of(thing)?.and_then(|at| self.its_like_at(thing, &at))),
+            None => match self.place_of(thing)?.and_then(|at| self.its_like_at(thing, &at)) {
+                Some(like) if !like.body.is_directory() && self.is_a_twin(&like)? => Ok(None),
+                like => Ok(like),
+            },
             twin => Ok(twin),
         }
+    }
+
+    fn is_a_twin(&self, file: &Item) -> Result<bool, Error> {
+        let things = self.memory.twinned_with(file.seen.object)?;
+        Ok(things.iter().filter_map(|thing| self.twin(thing)).any(|twin| twin.ino == file.ino))
     }
 
     /// Where a pass has put `thing`, or would.
@@ -207,6 +218,11 @@ impl Pass {
         if !step.changes_tree() {
             return self.conclude(step).map(drop);
         }
+        // A plan's premises are all checked before its first call, so it may have only one step for a file.
+        let file = |step: &Step| step.subject.as_ref().filter(|it| !it.body.is_directory()).map(|it| it.ino);
+        if file(&step).is_some() && self.queue.iter().any(|queued| file(queued) == file(&step)) {
+            self.flush()?;
+        }
         self.queue.push(step);
         let is_full = self.queue.len() >= STEPS_AT_ONCE
             || self.queue.iter().map(Step::bytes).sum::<u64>() >= BYTES_AT_ONCE;
@@ -238,6 +254,9 @@ impl Pass {
         }
         let contents = Vec::from_iter(steps.iter().filter_map(|it| Some(it.saved.as_ref()?.content)));
         Handle::current().block_on(self.site.secure_all(&contents, Purpose::Save))?;
+        if steps.iter().any(|step| self.would_join_a_database(step)) {
+            return Err(io::Error::other(BESIDE_DATABASE).into());
+        }
         if steps[0].goods.is_some() {
             return self.load(steps);
         }
@@ -271,11 +290,34 @@ impl Pass {
         Ok(outcomes.into_iter().collect::<Result<(), _>>().map_err(Refusal::Call)?)
     }
 
-    /// The files whose bytes `steps` replace or remove. Fails if any is in use.
+    /// Whether it would put a file where a program would take it for a part of another database.
+    fn would_join_a_database(&self, Step { thing, named, .. }: &Step) -> bool {
+        let Some(At { dir, name }) = named.as_ref().filter(|_| matches!(thing.body, Body::File(_))) else {
+            return false;
+        };
+        let directory = self.site.view().tree().stat(*dir);
+        directory
+            .is_ok_and(|it| self.is_of_open_database(&Place { parent: it.seen.object, name: name.clone() }))
+    }
+
+    /// Whether `place` is that of a database that has a log, or of a companion of one that has a log or is locked.
+    fn is_of_open_database(&self, place: &Place) -> bool {
+        let rows = self.site.view();
+        let view = rows.tree();
+        let has_log = |place: &Place| {
+            let logs = [Companion::Wal, Companion::Journal].map(|kind| view.companion_of(place, kind));
+            logs.iter().flatten().any(|log| crate::packer::may_be_log(&self.site, log))
+        };
+        has_log(place)
+            || view.database_of(place).is_some_and(|(_, it)| view.is_locked(it.ino) || has_log(&it.place))
+    }
+
+    /// The files that `steps` replace, move or remove. Fails if any is in use.
     fn files_at_rest(&self, steps: &[Step]) -> Result<Vec<Ino>, Error> {
-        let replaces =
-            |step: &&Step| step.calls.iter().any(|call| matches!(call, Call::Save(_) | Call::Unlink(..)));
-        let files = Vec::from_iter(steps.iter().filter(replaces).flat_map(|step| &step.subject));
+        let disturbs = |call: &Call| matches!(call, Call::Save(_) | Call::Rename { .. } | Call::Unlink(..));
+        let subjects =
+            steps.iter().filter(|step| step.calls.iter().any(disturbs)).flat_map(|step| &step.subject);
+        let files = Vec::from_iter(subjects.filter(|it| !it.body.is_directory()));
         let written = if files.is_empty() { HashSet::new() } else { self.being_written()? };
         let rows = self.site.view();
         let view = rows.tree();
@@ -283,10 +325,7 @@ impl Pass {
             written.contains(&file.ino)
                 || view.is_being_written(file.ino)
                 || view.is_locked(file.ino)
-                || [Companion::Wal, Companion::Journal].into_iter().any(|kind| {
-                    view.companion_of(&file.place, kind)
-                        .is_some_and(|log| crate::packer::may_be_log(&self.site, &log))
-                })
+                || self.is_of_open_database(&file.place)
         };
         match files.iter().any(is_in_use) {
             true => Err(io::Error::other(IN_USE).into()),
