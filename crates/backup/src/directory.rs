@@ -27,7 +27,7 @@ impl Directory {
 
     fn write(&self, key: &str, bytes: &[u8], flags: RenameFlags) -> io::Result<()> {
         let path = self.0.join(key);
-        let partial = path.with_extension(format!("{:08x}{PARTIAL}", rand::random::<u32>()));
+        let partial = path.with_extension(partial_name());
         let write = || {
             DirBuilder::new().recursive(true).mode(0o700).create(path.parent().unwrap_or(&self.0))?;
             let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&partial)?;
@@ -35,11 +35,7 @@ impl Directory {
             file.sync_all()?;
             // Reading it back must then go to the disk.
             let _ = rustix::fs::fadvise(&file, 0, None, Advice::DontNeed);
-            match rustix::fs::renameat_with(CWD, &partial, CWD, &path, flags) {
-                // NFS has no such flag.
-                Err(Errno::INVAL) if !path.exists() => fs::rename(&partial, &path)?,
-                renamed => renamed?,
-            }
+            rename(&partial, &path, flags)?;
             let mut above = path.ancestors().skip(1).take_while(|dir| dir.starts_with(&self.0));
             above.try_for_each(|dir| File::open(dir)?.sync_all())
         };
@@ -50,12 +46,27 @@ impl Directory {
 /// Ends the name of a file that is still being written.
 const PARTIAL: &str = ".hawser-partial";
 
+/// A new file system has this, and counts as empty.
+pub(crate) const LOST_AND_FOUND: &str = "lost+found";
+
+pub(crate) fn partial_name() -> String {
+    format!("{:08x}{PARTIAL}", rand::random::<u32>())
+}
+
+pub(crate) fn rename(from: &Path, to: &Path, flags: RenameFlags) -> io::Result<()> {
+    match rustix::fs::renameat_with(CWD, from, CWD, to, flags) {
+        // NFS has no such flag.
+        Err(Errno::INVAL) if to.symlink_metadata().is_err() => fs::rename(from, to),
+        renamed => Ok(renamed?),
+    }
+}
+
 /// Makes a private directory, unless there is one with nothing in it.
 pub(crate) fn make_empty(dir: &Path) -> Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(at(dir))?;
     for entry in fs::read_dir(dir).map_err(at(dir))? {
         let name = entry.map_err(at(dir))?.file_name();
-        if name != "lost+found" && !name.to_string_lossy().ends_with(PARTIAL) {
+        if name != LOST_AND_FOUND && !name.to_string_lossy().ends_with(PARTIAL) {
             return Err(Error::Refused(format!(
                 "{} is not empty\nhint: name a new directory",
                 dir.display()

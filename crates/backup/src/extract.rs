@@ -1,23 +1,24 @@
 //! Writes a backup's tree out as a plain directory.
 //!
-//! A directory is private until all that is in it has been written, so nobody else can come between. A file that cannot
-//! be written whole is not left there.
+//! A directory is private until all that is in it has been written, so nobody else can come between. A file gets its
+//! name only once it is whole.
 
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use hawser_content::{Checked, is_hole};
-use hawser_model::{ACCESS_ACL, Body, Content, DEFAULT_ACL, Name, Special};
-use hawser_tree::{Cursor, Ino, Item, Listed, View};
-use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, Timespec, Timestamps, XattrFlags};
+use hawser_model::{ACCESS_ACL, Body, Content, DEFAULT_ACL, Name, Special, Time};
+use hawser_tree::{Cursor, Ino, Item, Listed, UNFINISHED_XATTR, View, attributed_name};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, Timespec, Timestamps, XattrFlags};
 use rustix::io::Errno;
 
 use crate::blobs::{Part, Visitor};
+use crate::directory::{LOST_AND_FOUND, partial_name, rename};
 use crate::read::{catching, despite_damage};
 use crate::{Backup, Error, Result, Watcher, at, spell};
 
@@ -98,8 +99,7 @@ impl Extraction<'_> {
         while let Some(level) = self.levels.last_mut() {
             if let Some(Listed { name, ino, .. }) = level.names.next() {
                 self.path.push(name);
-                let made = catching(|| self.make(ino));
-                despite_damage(made, self.watcher, || spell(&self.path))?;
+                self.attempt(|this| this.make_all_of(ino))?;
             } else if let Some(after) = level.more.take() {
                 let page = catching(|| {
                     self.view.list(level.item.ino, after.as_ref(), NAMES_AT_ONCE).map_err(broken)
@@ -119,8 +119,46 @@ impl Extraction<'_> {
         Ok(())
     }
 
-    fn make(&mut self, ino: Ino) -> Result<()> {
-        let mut item = self.view.stat(ino).map_err(broken)?;
+    /// Trouble that concerns only the present name stops nothing else.
+    fn attempt(&mut self, make: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        use io::ErrorKind::{AlreadyExists, FileTooLarge, InvalidFilename, InvalidInput};
+        match catching(|| make(self)) {
+            Err(Error::Io(_, error))
+                if matches!(error.kind(), AlreadyExists | FileTooLarge | InvalidFilename | InvalidInput) =>
+            {
+                self.watcher.complain(&spell(&self.path), &format!("it cannot be made: {error}"));
+                Ok(())
+            }
+            made => despite_damage(made, self.watcher, || spell(&self.path)).map(drop),
+        }
+    }
+
+    /// A file that was being rewritten comes out as it would after a crash at that moment.
+    fn make_all_of(&mut self, ino: Ino) -> Result<()> {
+        let item = self.view.stat(ino).map_err(broken)?;
+        let Some((whole, copies)) = self.view.if_broken_off(&item) else { return self.make(item) };
+        let (last, mut taken) = (self.path.len() - 1, None);
+        let name = self.path[last].clone();
+        for copy in copies {
+            let second = copy.mtime.parts().0;
+            let second = second + i64::from(taken.replace(second) == Some(second));
+            self.path[last] = attributed_name(&name, "unfinished save", Time::from_parts(second, 0));
+            self.attempt(|this| this.make(copy))?;
+            self.watcher
+                .remark(&spell(&self.path), "a program had not finished this when the backup was made");
+        }
+        self.path[last] = name;
+        let Some(whole) = whole else {
+            self.watcher.complain(&spell(&self.path), "it had no whole version when the backup was made");
+            return Ok(());
+        };
+        self.make(whole)
+    }
+
+    fn make(&mut self, mut item: Item) -> Result<()> {
+        if item.attrs.xattrs.remove(UNFINISHED_XATTR).is_some() {
+            self.watcher.complain(&spell(&self.path), "it was still growing, and may lack its end");
+        }
         // Nothing withholds a plain file.
         if let Some(version) = self.view.withheld_version(&item) {
             item.attrs = self.view.attrs_for_reuse(&version, item.attrs, item.place.parent);
@@ -129,7 +167,7 @@ impl Extraction<'_> {
         let path = self.within(name.as_bytes());
         match &item.body {
             Body::Directory => {
-                DirBuilder::new().mode(0o700).create(&path).map_err(at(&shown))?;
+                make_directory(&path).map_err(at(&shown))?;
                 self.here = self.open(name.as_bytes())?;
                 self.enter(item);
             }
@@ -166,12 +204,14 @@ impl Extraction<'_> {
     }
 
     fn write(&mut self, path: &Path, shown: &Path, part: Part) -> Result<()> {
+        let partial = self.within(partial_name().as_bytes());
         let file =
-            OpenOptions::new().write(true).create_new(true).mode(0o600).open(path).map_err(at(shown))?;
+            OpenOptions::new().write(true).create_new(true).mode(0o600).open(&partial).map_err(at(shown))?;
         let written = self.backup.vault.walk(part, &mut Filler { file: &file, shown, offset: 0 });
         self.watcher.advance(part.content.size);
         let ended = written.and_then(|()| file.set_len(part.content.size).map_err(at(shown)));
-        ended.inspect_err(|_| drop(fs::remove_file(path)))
+        let named = ended.and_then(|()| rename(&partial, path, RenameFlags::NOREPLACE).map_err(at(shown)));
+        named.inspect_err(|_| drop(fs::remove_file(&partial)))
     }
 
     /// Gives something its owner, attributes, rights and times. What cannot get its group or its access list is closed
@@ -219,6 +259,14 @@ impl Extraction<'_> {
     fn shown(&self) -> PathBuf {
         self.to.join(spell(&self.path))
     }
+}
+
+fn make_directory(path: &Path) -> io::Result<()> {
+    let is_own = |it: fs::Metadata| it.is_dir() && it.uid() == rustix::process::geteuid().as_raw();
+    if path.ends_with(LOST_AND_FOUND) && path.symlink_metadata().is_ok_and(is_own) {
+        return fs::set_permissions(path, Permissions::from_mode(0o700));
+    }
+    DirBuilder::new().mode(0o700).create(path)
 }
 
 fn make_special(path: &Path, special: Special) -> rustix::io::Result<()> {

@@ -31,7 +31,7 @@ pub use directory::Directory;
 pub use key::Key;
 pub use manifest::Summary;
 pub use read::Backup;
-pub use source::{MAX_BLOBS_ASKED, Mark, Opening, Source};
+pub use source::{MAX_BLOBS_ASKED, Mark, Opening, Source, Supply};
 pub use vault::Vault;
 
 /// Why a backup cannot be made or used.
@@ -57,6 +57,8 @@ pub trait Watcher {
     fn advance(&mut self, bytes: u64);
     /// One thing has gone wrong, and the work goes on without it.
     fn complain(&mut self, what: &str, why: &str);
+    /// Something is worth knowing about one thing, though nothing has gone wrong.
+    fn remark(&mut self, what: &str, remark: &str);
 }
 
 /// For `map_err`: names the path that an I/O error is about.

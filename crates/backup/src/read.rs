@@ -6,6 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 
 use hawser_content::{Checked, Purpose};
+use hawser_model::Release;
 use hawser_tree::View;
 use hawser_tree::storage::{Rows, Scan, Table};
 
@@ -13,7 +14,7 @@ use crate::blobs::{Catalogue, Part, Visitor};
 use crate::manifest::Manifest;
 use crate::packs::{Inventory, Spot};
 use crate::pages::Pages;
-use crate::{Error, Result, Summary, Vault, Watcher, at, spell};
+use crate::{Error, Result, Summary, Vault, Watcher, at};
 
 /// Beyond this a check forgets what it has read, which costs only time.
 const MOST_CHECKED: usize = 1 << 22;
@@ -37,7 +38,13 @@ impl Vault {
         })?;
         let manifest = self.manifest(number)?;
         let (rows, catalogue) = (Pages::open(self, manifest.rows)?, Pages::open(self, manifest.catalogue)?);
-        Ok(Backup { vault: self, number, manifest, rows: Stored(rows), catalogue: Catalogue(catalogue) })
+        let rows = Stored(rows);
+        // Damage is named by whatever goes on to read that page.
+        match rows.require_known_level() {
+            Ok(()) | Err(Error::Damaged(..)) => {}
+            Err(error) => return Err(error),
+        }
+        Ok(Backup { vault: self, number, manifest, rows, catalogue: Catalogue(catalogue) })
     }
 }
 
@@ -82,11 +89,8 @@ impl Backup<'_> {
                 continue;
             };
             for part in parts {
-                let name = || match catching(|| Ok(View::new(&self.rows).path_of(object, part.content))) {
-                    Ok(Some(path)) => spell(&path),
-                    Ok(None) => "an old version".to_owned(),
-                    Err(_) => "a file".to_owned(),
-                };
+                let label = || Ok(View::new(&self.rows).label_of(object, part.content));
+                let name = || catching(label).unwrap_or_else(|_| "a file".to_owned());
                 despite_damage(self.vault.walk(part, visitor), watcher, name)?;
                 watcher.advance(part.content.size);
             }
@@ -146,6 +150,19 @@ fn in_store(dir: &Path) -> impl Fn(hawser_content::Error) -> Error {
 
 /// A backup's rows. [`Rows`] has no errors, so they must be read within [`catching`].
 pub(crate) struct Stored<'a>(pub Pages<'a>);
+
+impl Stored<'_> {
+    /// Refuses rows that this release cannot read.
+    pub fn require_known_level(&self) -> Result<()> {
+        let (level, known) = (catching(|| Ok(hawser_tree::level(self)))?, Release::THIS.highest);
+        if level > known {
+            return Err(Error::Refused(format!(
+                "the backup is of a fleet at level {level}, and this release knows only {known}\nhint: use a later release"
+            )));
+        }
+        Ok(())
+    }
+}
 
 impl Rows for Stored<'_> {
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {

@@ -18,8 +18,17 @@ pub trait Source {
     fn begin(&mut self, since: Option<&Mark>) -> Result<Opening>;
     /// The next piece of that moment's [rows](hawser_store::Snapshot::export).
     fn rows(&mut self) -> Result<Option<Vec<u8>>>;
-    /// Those of `ids` that the site has now.
-    fn blobs(&mut self, ids: &[BlobId]) -> Result<Vec<Blob>>;
+    /// What the site has of `ids` now.
+    fn blobs(&mut self, ids: &[BlobId]) -> Result<Supply>;
+}
+
+/// A node's answer about some blobs. Those that are in neither list it has never had, or has given up.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Supply {
+    /// Those that it or a neighbour could read.
+    pub blobs: Vec<Blob>,
+    /// Those that it holds, and could not read itself.
+    pub damaged: Vec<BlobId>,
 }
 
 /// What a node says first.

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::packs::OpenPacks;
-use crate::window::{Window, patiently};
+use crate::window::{Window, is_bad_sector, patiently};
 use crate::{Error, Key, Result};
 
 pub(crate) const MARKER: &str = "hawser-backup";
@@ -134,6 +134,7 @@ impl Vault {
             ErrorKind::NotFound => self.damaged(name, "is missing"),
             ErrorKind::UnexpectedEof => self.damaged(name, "is cut short"),
             ErrorKind::InvalidData => self.damaged(name, "has changed"),
+            _ if is_bad_sector(&error) => self.damaged(name, &format!("cannot be read: {error}")),
             _ => self.failed(name)(error),
         }
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_content::Bucket;
+use rustix::io::Errno;
 
 const LEAST_BYTES: u64 = 128 << 10;
 const MOST_BYTES: u64 = 1 << 20;
@@ -25,6 +26,17 @@ impl Window {
     pub fn new(bucket: Arc<dyn Bucket>, name: &str) -> Self {
         Self { bucket, name: name.to_owned(), position: 0, start: 0, held: Vec::new() }
     }
+
+    /// The bucket's own failures get the kind `Other`, so that none is taken for damage.
+    fn fetch(&self, bytes: u64) -> io::Result<Option<Vec<u8>>> {
+        patiently(|| self.bucket.get(&self.name, Some(self.position..self.position + bytes)))
+            .map_err(|error| if is_bad_sector(&error) { error } else { io::Error::other(error) })
+    }
+}
+
+/// Whether a disk, or a file system's checksum, has failed for these bytes.
+pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }
 
 /// Repeats a request to a bucket whose failure may pass.
@@ -44,14 +56,15 @@ pub(crate) fn patiently<T>(request: impl Fn() -> io::Result<T>) -> io::Result<T>
 }
 
 impl Read for Window {
-    /// The bucket's own failures have the kind `Other`, so that none is taken for damage.
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let end = self.start + self.held.len() as u64;
         if !(self.start..end).contains(&self.position) {
             let ahead = if self.position == end { 2 * self.held.len() as u64 } else { 0 };
-            let range = self.position..self.position + ahead.clamp(LEAST_BYTES, MOST_BYTES);
-            let got =
-                patiently(|| self.bucket.get(&self.name, Some(range.clone()))).map_err(io::Error::other)?;
+            let got = match self.fetch(ahead.clamp(LEAST_BYTES, MOST_BYTES)) {
+                // That may lie beyond what is needed.
+                Err(error) if is_bad_sector(&error) => self.fetch(buffer.len() as u64),
+                got => got,
+            }?;
             // A bucket answers alike for no object, and for a range beyond its end.
             self.held = got.or((self.position > 0).then(Vec::new)).ok_or(ErrorKind::NotFound)?;
             self.start = self.position;

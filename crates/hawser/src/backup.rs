@@ -237,7 +237,11 @@ impl Watcher for Screen {
 
     fn complain(&mut self, what: &str, why: &str) {
         self.complaints += 1;
+        self.remark(what, why);
+    }
+
+    fn remark(&mut self, what: &str, remark: &str) {
         progress("");
-        say!("{}: {}", plain(what), plain(why));
+        say!("{}: {}", plain(what), plain(remark));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A blob is not asked for if this run has stored it, or an earlier version of the same file has it.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use hawser_content::{BlobId, Checked, is_hole};
 use hawser_model::{Content, ObjectId};
@@ -14,7 +14,7 @@ use crate::manifest::Tally;
 use crate::packs::{Packer, Spot};
 use crate::pages::Binder;
 use crate::read::Checker;
-use crate::{MAX_BLOBS_ASKED, Result, Source, Watcher, spell};
+use crate::{MAX_BLOBS_ASKED, Result, Source, Supply, Watcher};
 
 /// Small files are asked for together, from so many objects, or up to one that is large.
 const OBJECTS_AT_ONCE: usize = 256;
@@ -34,6 +34,8 @@ pub(super) struct Copier<'a, 'scope, 'env> {
     /// The watcher hears of the files that cannot be had.
     complains: bool,
     known: HashMap<Content, Spot>,
+    /// What the site holds and could not give whole. An old version that it does not hold is no loss to a backup.
+    spoilt: HashSet<Content>,
 }
 
 /// An object's contents, each with where it lies, if that is known yet.
@@ -47,7 +49,7 @@ impl<'a, 'scope, 'env> Copier<'a, 'scope, 'env> {
         watcher: &'a mut dyn Watcher,
         complains: bool,
     ) -> Self {
-        Self { source, packer, earlier, watcher, complains, known: HashMap::new() }
+        Self { source, packer, earlier, watcher, complains, known: HashMap::new(), spoilt: HashSet::new() }
     }
 
     /// Returns where the catalogue lies.
@@ -72,10 +74,11 @@ impl<'a, 'scope, 'env> Copier<'a, 'scope, 'env> {
                     if let Some(spot) = spot.or_else(|| copied.next().flatten()) {
                         parts.push(Part { content, spot });
                         tally.bytes = tally.bytes.saturating_add(content.size);
-                    } else if let Some(path) = view.path_of(object, content) {
+                    } else if self.spoilt.contains(&content) || view.path_of(object, content).is_some() {
                         tally.lacking += 1;
                         if self.complains {
-                            self.watcher.complain(&spell(&path), "no node of the site can read it");
+                            self.watcher
+                                .complain(&view.label_of(object, content), "no node of the site can read it");
                         }
                     }
                 }
@@ -161,11 +164,17 @@ impl<'a, 'scope, 'env> Copier<'a, 'scope, 'env> {
                 }
             }
             let ids = Vec::from_iter(new.iter().copied().map(BlobId::from));
-            let blobs = if ids.is_empty() { Vec::new() } else { self.source.blobs(&ids)? };
+            let Supply { blobs, damaged } =
+                if ids.is_empty() { Supply::default() } else { self.source.blobs(&ids)? };
             let mut blobs: HashMap<_, _> = blobs.into_iter().map(|blob| (blob.id, blob)).collect();
             for content in new {
-                if let Some(Ok(blob)) = blobs.remove(&content.into()).map(|blob| blob.check()) {
+                let blob = blobs.remove(&content.into());
+                let is_held = blob.is_some() || damaged.contains(&content.into());
+                if let Some(Ok(blob)) = blob.map(|blob| blob.check()) {
                     spots.extend(self.store(content, blob)?.map(|spot| (content, spot)));
+                }
+                if is_held && !spots.contains_key(&content) {
+                    self.spoilt.insert(content);
                 }
             }
             all.extend(some.iter().map(|content| spots.get(content).copied()));

@@ -83,6 +83,7 @@ fn attempt<'env>(
     packer.flush()?;
 
     let stored = Stored(Pages::open(packer.vault, rows)?);
+    stored.require_known_level()?;
     let copier = Copier::new(source, packer, earlier, watcher, is_last);
     let (catalogue, tally) = catching(|| copier.copy_all(&View::new(&stored)))?;
     Ok(Manifest { opening, made, tally, rows, catalogue, inventory: earlier.take_stock(packer)? })

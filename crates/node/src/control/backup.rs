@@ -8,8 +8,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_backup::{MAX_BLOBS_ASKED, Mark, Opening, Source};
-use hawser_content::{Blob, BlobId};
+use hawser_backup::{MAX_BLOBS_ASKED, Mark, Opening, Source, Supply};
+use hawser_content::BlobId;
 use hawser_model::codec;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -58,7 +58,7 @@ impl Source for BackupSource {
         self.ask(&BackupQuestion::Rows).map(|piece: Option<Bytes>| piece.map(Into::into))
     }
 
-    fn blobs(&mut self, ids: &[BlobId]) -> hawser_backup::Result<Vec<Blob>> {
+    fn blobs(&mut self, ids: &[BlobId]) -> hawser_backup::Result<Supply> {
         self.ask(&BackupQuestion::Blobs(ids.to_vec()))
     }
 }
@@ -97,19 +97,24 @@ impl Node {
         }
     }
 
-    async fn blobs_for_backup(&self, ids: &[BlobId]) -> Result<Vec<Blob>, String> {
-        let (store, mut found, mut lacking) = (self.site.content().without_waiting(), Vec::new(), Vec::new());
+    async fn blobs_for_backup(&self, ids: &[BlobId]) -> Result<Supply, String> {
+        let (store, mut supply, mut lacking) =
+            (self.site.content().without_waiting(), Supply::default(), Vec::new());
         block_in_place(|| {
             for id in ids.iter().take(MAX_BLOBS_ASKED) {
                 match store.get(*id) {
-                    Ok(blob) => found.push(blob),
+                    Ok(blob) => supply.blobs.push(blob),
                     Err(error @ hawser_content::Error::BucketDown) => return Err(text(error)),
-                    Err(_) => lacking.push(*id),
+                    Err(hawser_content::Error::Missing(_)) => lacking.push(*id),
+                    Err(_) => {
+                        supply.damaged.push(*id);
+                        lacking.push(*id);
+                    }
                 }
             }
             Ok(())
         })?;
-        found.extend(self.site.borrow(&lacking).await);
-        Ok(found)
+        supply.blobs.extend(self.site.borrow(&lacking).await);
+        Ok(supply)
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hawser_model::{Action, Attrs, Barriers, Lamport, ObjectId, Op, Origin, Passage, Place, Seen};
 
 use crate::shown::face::Face;
-use crate::{Journal, Tree, View};
+use crate::{Fate, Item, Journal, Tree, UNFINISHED_XATTR, View};
 
 /// What is to be saved again, each directory before what is in it, with the barriers that it was behind.
 pub struct Rescued(pub(crate) Vec<(Barriers, Face)>);
@@ -35,6 +35,39 @@ impl View<'_> {
         let mut faces = Vec::from_iter(faces.filter(|face| is_new(face, &latest) || is_moved(face)));
         faces.sort_by_cached_key(|face| self.path(face.ino).map(|path| path.len()));
         Rescued(faces.into_iter().map(|face| (self.barriers(face.place.parent), face)).collect())
+    }
+
+    /// If a program is half-way through writing `file`, what [`Tree::seal_open_files`] would leave of it: the version that
+    /// has its name, if it has had a whole one, and the copies beside that.
+    pub fn if_broken_off(&self, file: &Item) -> Option<(Option<Item>, Vec<Item>)> {
+        let mut slots = self.record(file.seen.object).sketch?.slots.into_iter();
+        let slot = slots.find(|slot| slot.now.as_ref().is_some_and(|now| now.ino == file.ino))?;
+        let hold = slot.hold.as_ref()?;
+        let earlier = |face: &Face, attrs: &Attrs| Item {
+            seen: slot.shown_before().filter(|it| it.body == face.body).map_or(face.seen, |it| it.seen),
+            body: face.body.clone(),
+            mtime: face.mtime,
+            attrs: file.attrs.no_wider_than(attrs),
+            ..file.clone()
+        };
+        match hold.writing.fate {
+            Fate::Unfinished => {
+                let mut marked = file.clone();
+                marked.attrs.xattrs.insert(UNFINISHED_XATTR.into(), Vec::new());
+                Some((Some(marked), Vec::new()))
+            }
+            Fate::SetAside => {
+                let whole = slot.public().map(|face| earlier(&face, &face.attrs));
+                let closed = hold.overwritten_close().filter(|closed| closed.face.body != file.body);
+                let closed = closed.map(|it| earlier(&it.face, &self.attrs_of_copy(it, file.place.parent)));
+                let mut copies = Vec::from_iter(closed.into_iter().chain([file.clone()]));
+                copies.retain(|it| {
+                    it.body.bytes_apart().is_some() && whole.iter().all(|whole| whole.body != it.body)
+                });
+                Some((whole, copies))
+            }
+            _ => None,
+        }
     }
 }
 
