@@ -18,11 +18,13 @@ impl Early {
         Self { parts: note.load().unwrap_or_default(), note }
     }
 
-    /// Records how the latest reading of a part has ended.
+    /// Records how the latest reading of a part has ended. Whoever applies a bundle's first part begins it anew.
     pub fn set(&mut self, path: &Path, is_early: bool) -> Result<(), Error> {
         let Some(part) = part::place(path).map(|(bundle, number, _)| (bundle, number)) else { return Ok(()) };
-        let is_news = if is_early { self.parts.insert(part) } else { self.parts.remove(&part) };
-        if is_news { self.note.save(&self.parts) } else { Ok(()) }
+        let before = self.parts.clone();
+        self.parts.retain(|other| *other != part && (other.0 != part.0 || part.1 > 0));
+        self.parts.extend(is_early.then_some(part));
+        if self.parts == before { Ok(()) } else { self.note.save(&self.parts) }
     }
 
     /// Takes out those whose turn has come, now that `applied` are done.
