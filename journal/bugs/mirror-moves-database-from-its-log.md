@@ -9,6 +9,6 @@ Status: fixed
 
 **Fix.** Moving does too. The companions of a database in use are left alone likewise.
 
-**Test.** `tests/defects/commands/mirror-moves-database-from-its-log.sh`, and `tests/defects/import/mirror-replaces-log-of-open-database.sh`.
+**Test.** `tests/defects/commands/mirror-moves-database-from-its-log.sh`.
 
 **Cost.** The rename of a file in use waits for a later pass.

@@ -157,7 +157,7 @@ impl Stored<'_> {
         let (level, known) = (catching(|| Ok(hawser_tree::level(self)))?, Release::THIS.highest);
         if level > known {
             return Err(Error::Refused(format!(
-                "the backup is of a fleet at level {level}, and this release knows only {known}\nhint: use a later release"
+                "the backup is of a fleet at {level}, and this release knows only {known}\nhint: use a later release"
             )));
         }
         Ok(())
