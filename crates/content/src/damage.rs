@@ -84,6 +84,11 @@ impl Store {
         })
     }
 
+    /// Whether the start has found only a part of this list, so that it is not stored.
+    pub fn was_found_broken(&self, id: BlobId) -> bool {
+        self.0.packs.orphans.lock().contains(&id)
+    }
+
     /// Whether any blob of `content` is known to be damaged. It reads no chunk but a root.
     pub fn has_damage_in(&self, content: Content) -> Result<bool> {
         let is_damaged = |id| self.0.damaged.lock().contains(&id);

@@ -30,6 +30,8 @@ pub struct Packs {
     unread: RwLock<BTreeSet<PackId>>,
     /// Has some of those that exist.
     pub remote: Option<Remote>,
+    /// The lists that this run has found in the packs, and left out of the index for lack of a child.
+    pub orphans: Mutex<BTreeSet<BlobId>>,
     /// Held while a pack is moved to the bucket, or deleted.
     moving: Mutex<()>,
     /// Held while a piece is read, so that a spinning disk does not seek between several.
@@ -101,6 +103,7 @@ impl Packs {
         let end = Position { pack: PackId(last.0 + 1), offset: 0 };
         Ok(Self {
             remote: remote.map(|options| Remote::new(options, layout.clone(), stubs)).transpose()?,
+            orphans: Mutex::default(),
             moving: Mutex::default(),
             layout,
             passing: Mutex::default(),

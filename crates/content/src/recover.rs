@@ -268,8 +268,11 @@ fn catch_up(index: &Index, packs: &Packs, checkpoint: Position, start: Start) ->
         }
         if whole {
             index.insert(&[(id, location)], None)?;
-        } else if !unread.is_empty() {
-            unread.insert(location.at.pack);
+        } else {
+            packs.orphans.lock().insert(id);
+            if !unread.is_empty() {
+                unread.insert(location.at.pack);
+            }
         }
     }
     packs.set_unread(unread, || {

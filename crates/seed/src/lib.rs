@@ -121,12 +121,14 @@ fn require_bytes(rows: &Snapshot, content: &hawser_content::Store) -> Result<(),
 /// The manifest vouches for the packs as they are, so every blob is first checked against its own hash.
 fn find_damage(view: &View, content: &hawser_content::Store) -> Result<BTreeSet<String>, Error> {
     let mut damaged = BTreeSet::new();
-    if content.scrub(None, u64::MAX)?.damaged.is_empty() {
-        return Ok(damaged);
-    }
+    let has_damage = !content.scrub(None, u64::MAX)?.damaged.is_empty();
     for Holding { object, needs, past, .. } in view.holdings(None) {
         for bytes in needs.iter().map(|(bytes, _)| *bytes).chain(past.iter().map(|past| past.content)) {
-            if content.is_stored(bytes.into())? && !content.find_damage_in(bytes)?.is_empty() {
+            if content.was_found_broken(bytes.into())
+                || has_damage
+                    && content.is_stored(bytes.into())?
+                    && !content.find_damage_in(bytes)?.is_empty()
+            {
                 damaged.insert(view.label_of(object, bytes));
             }
         }
