@@ -239,7 +239,7 @@ fn bucket_alarm(access: BucketAccess) -> Option<Alarm> {
         BucketAccess::ReadOnly => "only reads its bucket, and new content stays on its disk",
     };
     Some(AlarmKind::BucketNotOwned.because(format!(
-        "this node's data has been copied, moved or restored, so it {limit}. Once no other copy of this node will \
+        "this node's data has been copied, moved, restored or upgraded, so it {limit}. Once no other copy of this node will \
          run again, run `hawser node take-bucket` here"
     )))
 }
