@@ -27,10 +27,11 @@ impl Log<'_> {
             let Entries { arrived, encoded, .. } = decode_row(Table::Log, &value);
             let dated = move |encoded: &[u8]| dated(encoded, arrived, now);
             let earliest = since.parts().0.saturating_sub(MAX_BACKDATING_S);
-            let has_any = [encoded.last(), encoded.first()]
-                .into_iter()
-                .flatten()
-                .any(|it| dated(it).1.parts().0 > earliest);
+            let has_any = arrived > Some(earliest)
+                || [encoded.last(), encoded.first()]
+                    .into_iter()
+                    .flatten()
+                    .any(|it| dated(it).1.parts().0 > earliest);
             has_any.then_some(encoded).into_iter().flatten().map(move |it| dated(&it)).filter(is_late)
         })
     }

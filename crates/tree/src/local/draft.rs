@@ -58,9 +58,9 @@ pub(crate) struct Draft {
     pub was_open: bool,
     /// The barriers above its directories then, to which its files are [confined](super::confine).
     pub behind: BTreeMap<ObjectId, Barriers>,
-    /// If it only deletes: when the last of that was asked for.
+    /// When its last change was asked for, if it only deletes, or was waiting to be sealed when its site stopped.
     #[serde(with = "hawser_model::Added::<3218>")]
-    pub deleted_at: Option<Time>,
+    pub dated: Option<Time>,
 }
 
 /// Why drafts are edited.
@@ -154,7 +154,7 @@ impl View<'_> {
         };
         let is_meant = |draft: Draft| {
             let sketches = draft.objects.iter().filter_map(|object| self.record(*object).sketch);
-            let lingers = draft.timer.is_some() && !draft.is_in_doubt && draft.deleted_at.is_none();
+            let lingers = draft.timer.is_some() && !draft.is_in_doubt && draft.dated.is_none();
             draft.uid == uid && lingers && sketches.flat_map(|sketch| sketch.slots).all(is_revision)
         };
         let from = Key::new().number(first.0.saturating_sub(MAX_LINGERING));
@@ -220,10 +220,12 @@ impl Edit<'_, '_> {
         let id = joined.first().copied().unwrap_or_else(|| self.tree.header.next_draft());
         let (objects, uid) = (self.records.iter().map(|(id, _)| *id).collect(), self.author());
         let mut slots = self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|it| &it.slots);
-        let deleted_at = match cause {
-            _ if slots.any(|slot| slot.now.is_some()) => None,
-            Cause::Call => Some(self.tree.now),
-            _ => drafts.iter().filter_map(|draft| draft.deleted_at).max(),
+        let dated = match cause {
+            Cause::Call => {
+                self.tree.backdated.or(slots.all(|slot| slot.now.is_none()).then_some(self.tree.now))
+            }
+            _ if drafts.iter().any(|draft| draft.dated.is_none()) => None,
+            _ => drafts.iter().filter_map(|draft| draft.dated).max(),
         };
         for (object, mut record) in std::mem::take(&mut self.records) {
             record.sketch.iter_mut().for_each(|sketch| sketch.draft = Some(id));
@@ -250,7 +252,7 @@ impl Edit<'_, '_> {
             is_in_doubt,
             was_open: is_in_doubt && (change.is_some() || drafts.iter().any(|draft| draft.was_open)),
             behind: drafts.iter().flat_map(|draft| draft.behind.clone()).collect(),
-            deleted_at,
+            dated,
         };
         self.tree.put_draft(id, &draft);
         (id, is_due && !is_in_doubt)

@@ -63,7 +63,10 @@ impl Tree<'_> {
                 edit.leave_unfinished(slot, hold, node);
                 edit.urgent = true;
             }
+            // The node's going is no call, and leaves the draft its date.
+            edit.tree.backdated = edit.tree.view().draft(id).and_then(|draft| draft.dated);
             edit.finish(journal);
+            self.backdated = None;
         }
         self.recovering = None;
     }

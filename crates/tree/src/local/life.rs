@@ -55,6 +55,10 @@ impl Tree<'_> {
         }
         for (id, _) in self.view().all_drafts() {
             let mut draft = self.take_draft(id);
+            // What was about to be sealed is dated by its last call, like a delete. The site may have been down for days since.
+            let last_change =
+                || draft.timer.and(draft.objects.iter().map(|id| self.view().record(*id).ctime).max());
+            draft.dated = draft.dated.or_else(last_change);
             for object in &mut draft.objects {
                 let mut record = self.view().record(*object);
                 let mut slots = record.sketch.iter().flat_map(|sketch| &sketch.slots);

@@ -16,15 +16,15 @@ use crate::tree::refresh_arrivals;
 use crate::view::Thing;
 use crate::{Branch, DraftId, Note, Tree};
 
-/// An entry's date is at most this many seconds before it was logged.
+/// An entry's date is at most this many seconds before it was logged, unless its site stood still between the two.
 pub const MAX_BACKDATING_S: i64 = 60;
 
 impl Tree<'_> {
     /// The date of an entry that is logged now, in seconds since 1970. A delete waits in case it is half of a save, and
-    /// is dated by its call.
+    /// is dated by its call. So is a draft that has outlived a cold start.
     pub fn entry_date(&self) -> i64 {
         let now = self.now.parts().0;
-        self.backdated.map_or(now, |time| time.parts().0.clamp(now.saturating_sub(MAX_BACKDATING_S), now))
+        self.backdated.map_or(now, |time| time.parts().0.min(now))
     }
 
     /// Seals a draft that has been open for a while, unless it has joined another.
@@ -94,7 +94,7 @@ impl Tree<'_> {
             );
         }
         let slots = sealed.iter().flat_map(|(_, slots)| slots).map(|(slot, _)| slot);
-        self.backdated = draft.deleted_at;
+        self.backdated = draft.dated;
         self.log_by_user(uid, ops, slots, journal);
         self.backdated = None;
         if draft.is_in_doubt {
