@@ -1,7 +1,7 @@
 //! Saves by an editor that has not seen the file's current version.
 
 use hawser_model::{Body, Content, Name, Passage, Place, Seen};
-use hawser_rules::{OldVersion, Stamp, Version};
+use hawser_rules::{OldVersion, Stamp, Version, ends_like_a_backup};
 
 use super::Stray;
 use super::claim::is_draft;
@@ -9,7 +9,7 @@ use super::edit::{Edit, Inode, SlotRef, Source};
 use crate::shown::face::Face;
 use crate::shown::record::Adopted;
 use crate::view::{Directory, Thing};
-use crate::{Item, Manner, Remains, View};
+use crate::{Ino, Item, Manner, Remains, View};
 
 impl View<'_> {
     /// Whether another site saved `file`, or a version that it may have been made from here.
@@ -55,6 +55,7 @@ impl Edit<'_, '_> {
         inode: Inode,
         basis: Option<Seen>,
     ) {
+        let (ino, brought) = (inode.ino, self.work_brought_by(inode.ino, name));
         self.respell(slots, name);
         match self.stale_basis(slots, &inode, basis) {
             Some(basis) => {
@@ -63,6 +64,22 @@ impl Edit<'_, '_> {
             }
             None => self.put(dir, slots, &inode),
         }
+        for (id, record) in self.records.iter_mut().filter(|_| brought.is_some()) {
+            if record.faces(*id).iter().any(|face| face.ino == ino) {
+                record.adopted = brought;
+            }
+        }
+    }
+
+    /// The work that is new to the editors of `name`, if the file `ino` becomes this site's next version there: another
+    /// site's, or another side of a conflict. A backup is there to be replaced, and brings none.
+    fn work_brought_by(&self, ino: Ino, name: &Name) -> Option<Adopted> {
+        let view = self.tree.view();
+        let file = view.thing(ino).ok().filter(|file| file.is_copy() || !ends_like_a_backup(name))?;
+        let is_new = file.is_copy() || file.faces.iter().any(|face| face.author.site != self.by.site);
+        let shown = file.leader().seen;
+        let seen = if is_new { shown } else { view.record(shown.object).adopted?.seen };
+        Some(Adopted { seen, serial: view.header.serial })
     }
 
     /// Saves `inode` through a handle on `file`. There is a `stale` basis if the caller has not seen that version.
@@ -164,7 +181,17 @@ impl Edit<'_, '_> {
                     // A program that fills an empty file through its handle overwrites nothing.
                     && !(face.body == Body::File(Content::EMPTY) && inode.is_some_and(|it| it.ino == face.ino))
         });
-        (foreign || is_sealed && self.is_rival(file, basis)) && !self.loses_nothing(file, basis, inode)
+        (foreign || is_sealed && self.is_rival(file, basis) && !self.joins_patches(file, basis))
+            && !self.loses_nothing(file, basis, inode)
+    }
+
+    /// Whether the caller only adds a patch to `file` as it now is, which this site's programs patch without reading, and
+    /// last knew a version of this site's. It then writes over no more than it would on a local disk.
+    fn joins_patches(&self, file: &[Face], basis: Seen) -> bool {
+        let view = self.tree.view();
+        matches!(self.source, Source::Patched(base) if file[0].body == Body::File(base))
+            && view.last_saves(file[0].ino).latest == Some(Manner::Patch)
+            && basis.version.origin.site == self.by.site
     }
 
     /// Programs that rewrite one open file share its inode, and it is not whole until the last has let go.
