@@ -16,7 +16,7 @@ use crate::{AlarmKind, PeerReport, SiteReport};
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 /// While no link comes or goes, the times on disk are this far behind at most.
-const WRITE_EVERY: Duration = Duration::from_secs(600);
+const WRITE_EVERY: Duration = Duration::from_secs(10);
 
 /// When each site last answered, by this node's clock.
 pub(crate) type LastContacts = BTreeMap<SiteId, Time>;
