@@ -33,10 +33,14 @@ const identity = (it) => it.dataset.action ?? it.ariaLabel ?? `${it.href} ${it.t
 
 // Puts `content` in the place of the page. If it is the same page, what had the focus keeps it, and fields keep their text.
 export function redraw(main, content, isSamePage) {
-  const typed = new Map(controls().filter((it) => isSamePage && it.matches("input")).map((it) => [identity(it), it.value]));
+  const typed = new Map(controls().filter((it) => isSamePage && it.matches("input:not([type=checkbox])")).map((it) => [identity(it), it]));
   noteFocus();
   main.replaceChildren(content);
-  for (const field of controls().filter((it) => typed.has(identity(it)))) field.value = typed.get(identity(field));
+  for (const field of controls().filter((it) => typed.has(identity(it)))) {
+    const { value, selectionStart, selectionEnd, selectionDirection } = typed.get(identity(field));
+    field.value = value;
+    if (selectionStart !== null) field.setSelectionRange(selectionStart, selectionEnd, selectionDirection);
+  }
   const place = (button) => `${button.dataset.action} at ${Math.round(button.getBoundingClientRect().top + scrollY)}`;
   const before = [...shown];
   shown = new Set(buttons().map(place));

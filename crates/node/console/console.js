@@ -64,8 +64,8 @@ async function draw() {
     document.getElementById("open-conflicts").textContent = site.open_conflicts || "";
     if (wasFailing) notify("");
     wasFailing = false;
-    // Redrawing for nothing would take a selection, or a half-typed name, from the user.
-    const isTyping = document.activeElement.matches("main input:not([type=checkbox], :placeholder-shown)");
+    // Redrawing for nothing would take a selection from the user. And a half-typed date cannot be handed to a new field.
+    const isTyping = document.activeElement.matches("main input[type=datetime-local]");
     if (!content.isEqualNode(drawn ?? null) && !isTyping) {
       drawn = content.cloneNode(true);
       redraw(main, content, drawnFor === location.hash);

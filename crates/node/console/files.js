@@ -5,7 +5,7 @@ import { api, badge, bytes, card, count, el, faint, searchBox, table, when } fro
 
 const address = (page, path) => `#${[page, ...path].join("/")}`;
 
-function readable(key) {
+export function readable(key) {
   const escaped = (match) => Uint8Array.from(match.split("%").slice(1), (hex) => parseInt(hex, 16));
   return key.replace(/(%[0-9a-f]{2})+/gi, (match) => new TextDecoder().decode(escaped(match)));
 }
@@ -23,7 +23,7 @@ export async function files({ path, query }) {
     const page = isDirectory ? "files" : "history";
     return [
       el("a", { href: address(page, [...path, item.key]), class: item.kind }, item.name, isDirectory && "/"),
-      state(item),
+      state(item, `#conflicts?${new URLSearchParams({ at: [...path, item.key].join("/") })}`),
       item.kind === "file" && bytes(item.size),
       when(item.modified),
       item.site,
@@ -33,20 +33,29 @@ export async function files({ path, query }) {
     trail(path),
     card(null,
       (query || listing.next) && searchBox("Go to names from", "", (name) => `${address("files", path)}?from=${encodeURIComponent(name)}`),
-      listing.items.length ? table(["Name", "State", ">Size", "Modified", "Last changed at"], listing.items.map(row)) : faint("Nothing is here.")),
+      listing.items.length > 0 && table(["Name", "State", ">Size", "Modified", "Last changed at"], listing.items.map(row)),
+      faint(remark(listing, query))),
     listing.next && el("p", {}, el("a", { href: `${address("files", path)}?${listing.next}` }, "Next page")),
     el("a", { href: address("history", path) }, "What has been deleted here, and going back to a time"),
   ];
 }
 
-function state({ all_committed, incoming, conflict, damaged, beneath }) {
+function remark({ items, incoming_files }, query) {
+  const unlisted = "A new file is listed once its bytes have arrived.";
+  return incoming_files ? `${count(incoming_files)} incoming within. ${unlisted}`
+    : items.length ? ""
+    : query ? "No name comes after that."
+    : incoming_files === null ? `Files may be incoming. ${unlisted}` : "Nothing is here.";
+}
+
+function state({ all_committed, incoming, conflict, damaged, beneath }, href) {
   return [
     all_committed === null ? badge("faint", "unknown") : all_committed ? badge("good", "committed") : badge("busy", "tentative"),
     incoming && badge("in", "incoming"),
     damaged && badge("bad", "damaged"),
-    conflict && el("a", { href: "#conflicts" }, badge("bad", "conflict")),
+    conflict && el("a", { href }, badge("bad", "conflict")),
     beneath?.tentative > 0 && badge("busy", `${count(beneath.tentative)} tentative within`),
     beneath?.incoming_files > 0 && badge("in", `${bytes(beneath.incoming_bytes)} incoming within`),
-    beneath?.conflicts > 0 && badge("bad", `${count(beneath.conflicts)} in conflict within`),
+    beneath?.conflicts > 0 && el("a", { href }, badge("bad", `${count(beneath.conflicts)} in conflict within`)),
   ];
 }

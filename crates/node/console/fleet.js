@@ -7,10 +7,13 @@ export async function fleet({ site }) {
   const [samples, summaries] = await Promise.all([api("samples"), api("sites")]);
   const figure = (title, value, note) => el("section", {}, faint(title), el("div", { class: "figure" }, value), faint(note));
   const isInTouch = site.peers.every((peer) => !peer.out_of_touch);
-  const isLevel = !site.catch_up_seconds && !site.incoming_files && !site.outgoing_bytes && !site.tentative_entries;
+  // The site's own figure leaves out what others wait for from it.
+  const waiting = site.peers.filter((peer) => !peer.out_of_touch && (peer.bytes_to_send || peer.entries_to_send));
+  const times = [site, ...waiting].map((it) => it.catch_up_seconds);
+  const isLevel = !waiting.length && !site.catch_up_seconds && !site.incoming_files && !site.outgoing_bytes && !site.tentative_entries;
   const eta =
-    site.catch_up_seconds === null ? "Cannot tell"
-    : !isLevel ? span(site.catch_up_seconds)
+    times.includes(null) ? "Cannot tell"
+    : !isLevel ? span(Math.max(...times))
     : isInTouch ? "Nothing to do" : "None known";
   const obstacles = site.obstacles.map((text) => el("p", {}, text[0].toUpperCase(), text.slice(1)));
   const alarms = site.alarms.map(({ message, paths }) =>

@@ -3,7 +3,7 @@
 import { action } from "./actions.js";
 import { trail } from "./files.js";
 import { finished, restored } from "./jobs.js";
-import { api, badge, bytes, card, count, el, faint, table, when, who } from "./parts.js";
+import { api, badge, bytes, card, count, el, faint, table, visible, when, who } from "./parts.js";
 
 const STEPS_SHOWN = 200;
 
@@ -28,17 +28,20 @@ export async function history({ path, jobs }) {
     bytes(version.size),
     ["old", "deleted"].includes(version.state) && restore(path, version.id, `Save this as the newest version of ${past.path}?`),
   ]);
-  const deleted = past.deleted.map(({ name, kind, deleted }) => [
+  const row = ({ name, key, kind, deleted }) => [
     el("span", { class: kind }, name, kind === "directory" && "/"),
     when(deleted.time),
     who(deleted),
-    restore([...path, encodeURIComponent(name)], null),
-  ]);
+    restore([...path, key], null),
+  ];
+  const [deleted, existing] = [false, true].map((exists) => past.restorable.filter((it) => it.exists === exists).map(row));
   return [
     trail(path, ": history"),
     versions.length > 0 && card("Versions", table(["Saved", "By", "State", ">Size", ">"], versions), more),
     deleted.length > 0 && card("Deleted", table(["Name", "When", "By", ">"], deleted), more),
-    !versions.length && !deleted.length && card(null, faint("The history has no deleted name here.")),
+    existing.length > 0 && card("Deleted, though a directory has the name", table(["Name", "When", "By", ">"], existing),
+      faint("Restore brings back what is missing from it, and replaces nothing.")),
+    !versions.length && !past.restorable.length && card(null, faint("The history has no deleted name here.")),
     goBack(path, past.path),
     finished(jobs, "restore"),
   ];
@@ -58,6 +61,11 @@ function goBack(path, name) {
   }
   const { wish, at, to_bring_back, to_change, to_remove, steps, outcome } = preview ?? {};
   async function go() {
+    preview = { wish, ...(await api(address, wish)) };
+    const extent = (it) => JSON.stringify([it.to_bring_back, it.to_change, it.to_remove, it.steps]);
+    if (extent(preview) !== extent({ to_bring_back, to_change, to_remove, steps })) {
+      throw new Error(visible(`${name} has changed since you looked, so nothing was done. This is what would change now.`));
+    }
     preview = null;
     return restored(await api(address, { ...wish, confirmed: true }));
   }

@@ -5,7 +5,7 @@ import { card, count, el, table, when } from "./parts.js";
 const VERBS = { restore: "Restoring", resolve: "Settling" };
 const NAMED = 5;
 
-const some = (list) => `${list.slice(0, NAMED).join("; ")}${list.length > NAMED ? "; and more" : ""}`;
+export const some = (list) => `${list.slice(0, NAMED).join("; ")}${list.length > NAMED ? "; and more" : ""}`;
 const leftOut = ({ left_out, excuses }) => (left_out ? ` ${count(left_out)} left out: ${some(excuses)}` : "");
 
 export const settled = (report) => `Settled ${count(report.settled)}.${leftOut(report)}`;

@@ -22,7 +22,7 @@ function link(site, peer) {
 function backlog(entries, size, bound) {
   const known = [size && bytes(size), entries && `${count(entries)} ${entries === 1 ? "entry" : "entries"}`].filter(Boolean).join(", ");
   const isKnown = entries !== null && size !== null && bound !== "at least";
-  return known ? [bound && faint(`${bound} `), known] : isKnown ? faint("nothing") : unknown();
+  return known ? [bound && faint(`${bound} `), known, size === null && faint(", size unknown")] : isKnown ? faint("nothing") : unknown();
 }
 
 export function sites(site, summaries) {

@@ -45,7 +45,7 @@ impl Steward for AnnexSteward {
 
 impl Node {
     async fn status_text(&self, caller: &Caller) -> Result<String, String> {
-        let (conflicts, notices) = (self.conflicts(caller, &[]).await?, self.notices(caller, &[]).await?);
+        let (conflicts, notices) = (self.all_conflicts(caller).await?, self.notices(caller, &[]).await?);
         let (contact, unsaved) = (self.wan.contact().await.unwrap_or_default(), self.unsaved().await);
         let rows = self.fresh().await?;
         Ok(block_in_place(|| {

@@ -61,6 +61,7 @@ pub(crate) struct Node {
     pub(crate) data: PathBuf,
     pub(crate) console: Option<Arc<Console>>,
     pub(crate) conflicts: ConflictCount,
+    pub(crate) listed_conflicts: crate::conflicts::Listed,
     pub(crate) summaries: crate::summaries::Summaries,
     /// What is on the disk of them.
     pub(crate) surroundings: parking_lot::Mutex<Option<neighbours::Surroundings>>,
@@ -216,6 +217,7 @@ impl Node {
             surroundings: home.surroundings().into(),
             bursts: Default::default(),
             summaries,
+            listed_conflicts: Default::default(),
             lag: Default::default(),
             last_contacts: Default::default(),
             departing: Default::default(),

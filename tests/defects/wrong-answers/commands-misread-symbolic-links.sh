@@ -5,7 +5,7 @@
 #   says "committed (safe at the primary site)", and `hawser conflicts current/hull.dwg` says "No open conflicts". `hawser status current/../notes` says
 #   "committed" of a file that was saved there a moment ago, since it looks at another file. So would `history`, `restore` and `resolve`. Breaks P14 and P21.
 # Cause: crates/fs/src/fuse/locate.rs, `follow`, follows no link inside the mount, drops a final slash and takes `..` by the letter. Nor does the node follow any
-#   (`Caller::resolve`). crates/node/src/conflicts.rs, `conflicts`, never looks its path up at all.
+#   (`Caller::resolve`). crates/node/src/conflicts/mod.rs, `conflicts`, never looks its path up at all.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv

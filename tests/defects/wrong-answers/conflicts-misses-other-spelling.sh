@@ -3,7 +3,7 @@
 # Needs: ordinary use
 # Story: In a fleet that ignores case, Hulls/Hull.dwg has a conflict copy. A user does `cd hulls`, or names hull.dwg, as the mount allows. `hawser conflicts`
 #   says "No open conflicts" and exits with 0, and `hawser resolve` says that the file has none. Breaks P21 and P39.
-# Cause: crates/node/src/conflicts.rs, `conflicts` and `decide`, compare paths byte for byte, and not by the fleet's rules for names.
+# Cause: crates/node/src/conflicts/mod.rs, `conflicts` and `decide`, compare paths byte for byte, and not by the fleet's rules for names.
 . "$(dirname "$0")/../lib.sh"
 
 up < <(echo 'case_insensitive = true'; printf '[[site]]\nname = "%s"\n' bergen skarv)

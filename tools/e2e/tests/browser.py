@@ -7,8 +7,10 @@ import os
 import signal
 import sys
 import time
+from http.client import HTTPConnection
 from pathlib import Path
 from urllib.error import HTTPError
+from urllib.parse import urlsplit
 from urllib.request import Request, urlopen
 
 from selenium import webdriver
@@ -235,6 +237,95 @@ def crowd():
     assert browser.execute_script("const box = notice.getBoundingClientRect(); return box.top >= 0 && box.bottom <= innerHeight")
 
 
+def mounted(path):
+    return Path.home() / "mnt/bergen-1" / path
+
+
+def offered():
+    return browser.execute_script("return [...document.querySelectorAll('.conflict button')].map((it) => it.textContent)")
+
+
+def changed():
+    browser.get(address)
+    click("Conflicts")
+    see("deck", "hull", "keel", "mast")
+    for side in [mounted("hull"), next(mounted("").glob("deck (*")), mounted("keel")]:
+        side.write_text("new work\n")
+    until(lambda: offered().count("I have looked") == 3, "the page to say what has changed")
+    assert offered().count("Keep the copy") == 1 and "Do it after all" not in offered()
+    press("Select all 4")
+    see("1 selected", "not selected: deck; hull; keel")
+    press("Keep the copy", asks=True)
+    see("Settled 1.")
+    until(lambda: "Keep the copy" not in offered(), "the settled one to go")
+    press("I have looked")
+    until(lambda: "Keep the original" in offered(), "the choices")
+
+    # A save that comes between the click and the node.
+    browser.execute_script(HOLD_CHANGES)
+    press("Keep the original", asks=True)
+    next(mounted("").glob("deck (*")).write_text("newer work\n")
+    browser.execute_script("letGo()")
+    see("deck: it has been settled, or has changed")
+
+
+HOLD_CHANGES = """
+const [send, held] = [fetch, new Promise((resolve) => (window.letGo = resolve))];
+window.fetch = async (address, request) => (request.body && (await held), send(address, request));
+"""
+
+
+def restore_row(name):
+    path = f"//tr[starts-with(td, '{name}')]//button[not(@disabled)]"
+    until(lambda: browser.execute_script(PRESS, path, False), name)
+    see(f"Restored {name}")
+
+
+def deleted():
+    browser.get(address)
+    see("leader")
+    browser.get(f"{home}#history")
+    for name in ["latin-", "remade", "alive"]:
+        restore_row(name)
+
+    browser.get(f"{home}#files?from=a")
+    until(lambda: field("Go to names").send_keys("half") or True, "the box")
+    mounted("newcomer").write_text("")
+    see("newcomer")
+    assert browser.execute_script("return [document.activeElement.value, document.activeElement.selectionStart]") == ["half", 4]
+    badge = "//tr[td = 'hull']//a[. = 'conflict']"
+    until(lambda: browser.execute_script(PRESS, badge, False), "the badge")
+    see("Conflicts at hull", "Keep the copy")
+    assert "hull-2" not in text()
+
+
+def backlog():
+    browser.get(address)
+    until(lambda: "MB" in "".join(row("skarv")[4:5]), "what the vessel waits for")
+    assert "Nothing to do" not in text()
+    (Path.home() / "mnt/skarv-1/surveys/line").write_bytes(os.urandom(40_000_000))
+    browser.get(f"{home}#files/surveys")
+    see("1 incoming within")
+    assert "Nothing is here" not in text()
+
+
+def break_off():
+    """It asks without the browser, whose delays could let the restore finish."""
+    request = HTTPConnection(urlsplit(home).netloc)
+    request.request("POST", "/api/restore/parts", "{}", {"Authorization": f"Bearer {key}", "Content-Type": "application/json"})
+    WebDriverWait(browser, PATIENCE_SECONDS, 0.002).until(lambda _: mounted("parts").exists(), "waiting for the restore to begin")
+    os.kill(int(node_pid), signal.SIGSTOP)
+
+
+def broken_off():
+    browser.get(address)
+    see("Time to catch up")
+    browser.get(f"{home}#history")
+    if len(os.listdir(mounted("parts"))) < 5000:
+        see("parts: not finished when the node stopped")
+    restore_row("parts")
+
+
 def status_of(path, headers={}, body=None):
     try:
         return urlopen(Request(home + path, body, headers)).status
@@ -269,7 +360,8 @@ for flag in ["headless=new", "no-sandbox", "disable-gpu", "disable-background-ne
     options.add_argument(f"--{flag}")
 with webdriver.Chrome(options=options, service=Service("/usr/bin/chromedriver")) as browser:
     try:
-        {it.__name__: it for it in [work, absent, cut_off, paused, reload, double_click, stranger, crowd]}[scene]()
+        scenes = [work, absent, cut_off, paused, reload, double_click, stranger, crowd, changed, deleted, backlog, break_off, broken_off]
+        {it.__name__: it for it in scenes}[scene]()
     except Exception:
         print(text(), browser.get_log("browser"), file=sys.stderr)
         raise

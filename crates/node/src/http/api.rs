@@ -24,12 +24,13 @@ use tokio::task::block_in_place;
 use super::conflicts::{Page, Search, Side};
 use super::jobs::{Jobs, Order};
 use super::listing::Listing;
+use super::past::Past;
 use super::{Credential, Samples};
 use crate::access::Caller;
 use crate::control::serving;
 use crate::serve::{Node, Starting};
 use crate::status::spell;
-use crate::{GoBack, HistoryReport, Restore, SiteReport, Which};
+use crate::{GoBack, Restore, SiteReport, Which};
 
 /// How much of a download is read at a time.
 const PIECE_BYTES: usize = 1 << 20;
@@ -57,7 +58,7 @@ pub(super) fn routes(credential: Credential, node: Starting, samples: Arc<Sample
             .route(&format!("/api/{name}/{{*path}}"), handler);
     }
     routes
-        .layer(Extension(Arc::new(Jobs::default())))
+        .layer(Extension(Arc::new(Jobs::new(node.clone()))))
         .route_layer(from_fn_with_state(credential, require))
         .with_state(node)
 }
@@ -94,7 +95,11 @@ fn name_of(key: &str) -> Result<Name, Failure> {
 
 /// What follows `/api/VERB/`. It is read by hand, since a name need not be text.
 fn path_of(uri: &Uri) -> Result<Vec<Name>, Failure> {
-    uri.path().split('/').skip(3).filter(|key| !key.is_empty()).map(name_of).collect()
+    names_of(uri.path().split('/').skip(3))
+}
+
+fn names_of<'a>(keys: impl Iterator<Item = &'a str>) -> Result<Vec<Name>, Failure> {
+    keys.filter(|key| !key.is_empty()).map(name_of).collect()
 }
 
 async fn status(State(node): State<Starting>) -> Answer<SiteReport> {
@@ -108,8 +113,8 @@ async fn files(State(node): State<Starting>, uri: Uri) -> Answer<Listing> {
     answer(ready(&node)?.listing(&path_of(&uri)?, &from, first.is_some()).await)
 }
 
-async fn history(State(node): State<Starting>, uri: Uri) -> Answer<HistoryReport> {
-    answer(ready(&node)?.history(&Caller::ROOT, &path_of(&uri)?).await)
+async fn history(State(node): State<Starting>, uri: Uri) -> Answer<Past> {
+    answer(ready(&node)?.past_for_console(&path_of(&uri)?).await)
 }
 
 #[derive(Deserialize)]
@@ -125,7 +130,8 @@ async fn restore(
 ) -> Answer<Value> {
     let (node, path) = (ready(&node)?.clone(), path_of(&uri)?);
     let what = version.map_or(Restore::Deleted { since: None }, Restore::Version);
-    let order = Order { kind: "restore", subject: spell(&path), request: codec::encode(&(&path, &what)) };
+    let order =
+        Order { kind: "restore".into(), subject: spell(&path), request: codec::encode(&(&path, &what)) };
     answer(
         jobs.run(order, async move |progress| node.restore(&Caller::ROOT, &path, &what, &progress).await)
             .await,
@@ -154,7 +160,8 @@ async fn go_back(
     let by = by.map(|user| block_in_place(|| crate::uid_of(user.trim()))).transpose().map_err(bad_request)?;
     let site = site.map(|site| site.trim().parse()).transpose().map_err(bad_request)?;
     let wish = GoBack { at: Time::from_parts(at, 0), by, site, to: None, confirmed };
-    let order = Order { kind: "restore", subject: spell(&path), request: codec::encode(&(&path, &wish)) };
+    let order =
+        Order { kind: "restore".into(), subject: spell(&path), request: codec::encode(&(&path, &wish)) };
     let work = async move |progress| node.go_back(&Caller::ROOT, &path, &wish, &progress).await;
     answer(match confirmed {
         true => jobs.run(order, work).await,
@@ -167,7 +174,7 @@ async fn sites(State(node): State<Starting>) -> Answer<Value> {
 }
 
 async fn conflicts(State(node): State<Starting>, Query(search): Query<Search>) -> Answer<Page> {
-    answer(ready(&node)?.search_conflicts(search).await)
+    answer(ready(&node)?.search_conflicts(&names_of(search.at.split('/'))?, search).await)
 }
 
 async fn download(
@@ -207,7 +214,7 @@ async fn resolve(
         (None, Some(ids)) => {
             let (subject, request) = (format!("{} conflicts", ids.len()), codec::encode(&(&ids, choice)));
             let work = async move |progress| node.resolve_all(&ids, &how, &progress).await;
-            jobs.run(Order { kind: "resolve", subject, request }, work).await
+            jobs.run(Order { kind: "resolve".into(), subject, request }, work).await
         }
         _ => return Err(bad_request("give either `id` or `ids`")),
     })

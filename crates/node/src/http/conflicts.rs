@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use hawser_model::Content;
+use hawser_model::{Content, Name};
 use hawser_tree::{Conflict, Item, Resolution, View};
 use hawser_wan::Waiting;
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::task::block_in_place;
 
 use crate::access::Caller;
-use crate::conflicts::{id, plan, report};
+use crate::conflicts::{id, is_within, plan, report};
 use crate::serve::Node;
 use crate::status::spell;
 use crate::who::{Who, site_name};
@@ -24,6 +24,8 @@ const GONE: &str = "it has been settled, or has changed";
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(super) struct Search {
+    /// A path, percent-encoded, that it must be at or beneath.
+    pub at: String,
     /// Words that must all be in its paths, its kind, or its authors' names and sites.
     search: String,
     /// How many matches come before the page.
@@ -37,6 +39,8 @@ pub(super) struct Page {
     total: usize,
     first: Vec<Entry>,
     ids: Vec<String>,
+    /// The path of each of those.
+    paths: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -79,7 +83,7 @@ impl Side {
     fn describe(self, view: &View, conflict: &Conflict, who: &mut Who) -> Option<Version> {
         let item = self.of(view, conflict)?;
         Some(Version {
-            saved: who.deed(view, view.saver_of(item.ino)?),
+            saved: who.deed(view, view.writer_of(item.ino)?),
             size: content_of(&item).map(|it| it.size),
         })
     }
@@ -95,9 +99,9 @@ fn folded(text: &str) -> String {
 }
 
 fn words_of(view: &View, conflict: &Conflict, who: &mut Who) -> String {
-    let mut words =
-        vec![spell(&conflict.path), conflict.kind.as_str().to_owned(), site_name(view, conflict.site)];
-    words.extend(who.user(conflict.uid).into_iter().chain(conflict.wanted.as_deref().map(spell)));
+    let by = view.author_of(conflict);
+    let mut words = vec![spell(&conflict.path), conflict.kind.as_str().to_owned(), site_name(view, by.site)];
+    words.extend(who.user(by.uid).into_iter().chain(conflict.wanted.as_deref().map(spell)));
     if let Some(Version { saved, .. }) = Side::Original.describe(view, conflict, who) {
         words.extend(saved.user.into_iter().chain([saved.site]));
     }
@@ -116,12 +120,14 @@ fn by_id(view: &View) -> HashMap<String, Option<Conflict>> {
 impl Node {
     pub(super) async fn search_conflicts(
         &self,
-        Search { search, skip, ids }: Search,
+        at: &[Name],
+        Search { search, skip, ids, .. }: Search,
     ) -> Result<Page, String> {
         let rows = self.fresh().await?;
         Ok(block_in_place(|| {
             let (view, mut who, search) = (rows.tree(), Who::default(), folded(&search));
             let mut found = view.conflicts();
+            found.retain(|conflict| is_within(&view, conflict, at));
             if !search.is_empty() {
                 found.retain(|conflict| {
                     let words = words_of(&view, conflict, &mut who);
@@ -137,6 +143,7 @@ impl Node {
                 total: found.len(),
                 first: found.iter().skip(skip).take(PER_PAGE).map(entry).collect(),
                 ids: found.iter().filter(|_| ids).map(|conflict| id(&view, conflict)).collect(),
+                paths: found.iter().filter(|_| ids).map(|conflict| spell(&conflict.path)).collect(),
             }
         }))
     }

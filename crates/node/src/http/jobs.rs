@@ -3,14 +3,19 @@
 //! Invariant: a job belongs to the node, and not to the request that began it. So a page that is reloaded half-way
 //! through a restore of ten thousand files finds it still running, and later its outcome.
 
+use std::sync::Once;
 use std::time::SystemTime;
 
 use hawser_model::Time;
 use hawser_wan::Waiting;
-use parking_lot::Mutex;
-use serde::Serialize;
+use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::sync::watch;
+use tokio::task::block_in_place;
+
+use super::unfinished::Note;
+use crate::serve::Starting;
 
 /// How many outcomes are remembered.
 const MAX_FINISHED: usize = 10;
@@ -20,10 +25,10 @@ const BROKEN_OFF: &str = "it was broken off; see the node's log";
 type Outcome = Result<Value, String>;
 
 /// What a job is to do. An equal one that is running is not begun again.
-#[derive(Clone, PartialEq, Serialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Order {
     /// `restore` or `resolve`.
-    pub kind: &'static str,
+    pub kind: String,
     /// A path, or a number of conflicts, in words.
     pub subject: String,
     /// All that was asked, exactly.
@@ -49,9 +54,12 @@ pub(super) struct JobReport {
     error: Option<String>,
 }
 
-/// Oldest first.
-#[derive(Default)]
-pub(super) struct Jobs(Mutex<Vec<Job>>);
+pub(super) struct Jobs {
+    node: Starting,
+    /// Oldest first.
+    all: Mutex<Vec<Job>>,
+    recalled: Once,
+}
 
 impl Job {
     fn outcome(&self) -> Option<Outcome> {
@@ -61,6 +69,28 @@ impl Job {
 }
 
 impl Jobs {
+    pub(super) fn new(node: Starting) -> Self {
+        Self { node, all: Mutex::default(), recalled: Once::new() }
+    }
+
+    /// They begin with those that the node's last life did not finish.
+    fn all(&self) -> MutexGuard<'_, Vec<Job>> {
+        let failed = |Note { order, began }| {
+            let error = format!(
+                "{}: not finished when the node stopped, so only a part may be done. Do it again.",
+                order.subject
+            );
+            let (progress, outcome) =
+                (watch::channel(Waiting::default()).1, watch::channel(Some(Err(error))).1);
+            Job { order, began, progress, outcome }
+        };
+        let mut all = self.all.lock();
+        if let Some(node) = self.node.get() {
+            self.recalled.call_once(|| all.extend(Note::take_all(&node.data).into_iter().map(failed)));
+        }
+        all
+    }
+
     /// Begins `work`, unless the same is running, and waits for it. It goes on if this is dropped.
     pub(super) async fn run<T: Serialize, F: Future<Output = Result<T, String>> + Send + 'static>(
         &self,
@@ -68,7 +98,7 @@ impl Jobs {
         work: impl FnOnce(watch::Sender<Waiting>) -> F,
     ) -> Outcome {
         let mut outcome = {
-            let mut jobs = self.0.lock();
+            let mut jobs = self.all();
             let same = jobs.iter().find(|job| job.order == order && job.outcome().is_none());
             same.map(|job| job.outcome.clone()).unwrap_or_else(|| {
                 let finished = jobs.iter().filter(|job| job.outcome().is_some()).count();
@@ -76,11 +106,16 @@ impl Jobs {
                 jobs.extract_if(.., |job| job.outcome().is_some()).take(excess).for_each(drop);
                 let ((done, outcome), (tell, progress)) =
                     (watch::channel(None), watch::channel(Waiting::default()));
-                let work = work(tell);
-                tokio::spawn(
-                    async move { done.send_replace(Some(work.await.map(|it| serde_json::json!(it)))) },
-                );
-                jobs.push(Job { order, began: SystemTime::now().into(), progress, outcome: outcome.clone() });
+                let (work, began) = (work(tell), SystemTime::now().into());
+                let (note, data) =
+                    (Note { order: order.clone(), began }, self.node.get().map(|it| it.data.clone()));
+                tokio::spawn(async move {
+                    let note = block_in_place(|| data.map(|data| note.leave(&data)));
+                    let outcome = work.await.map(|it| serde_json::json!(it));
+                    block_in_place(|| note.filter(|_| outcome.is_ok()).map(std::fs::remove_file));
+                    done.send_replace(Some(outcome))
+                });
+                jobs.push(Job { order, began, progress, outcome: outcome.clone() });
                 outcome
             })
         };
@@ -96,6 +131,6 @@ impl Jobs {
             let (report, error) = (outcome.clone().and_then(Result::ok), outcome.and_then(Result::err));
             JobReport { order: job.order.clone(), began: job.began.to_string(), waiting_for, report, error }
         };
-        self.0.lock().iter().rev().map(describe).collect()
+        self.all().iter().rev().map(describe).collect()
     }
 }

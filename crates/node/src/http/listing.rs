@@ -21,6 +21,8 @@ const NAMES_PER_PAGE: usize = 100;
 #[derive(Serialize)]
 pub(super) struct Listing {
     items: Vec<Item>,
+    /// How many files are on their way, here or beneath. A new one is no item yet. `None` if that is not known.
+    incoming_files: Option<u64>,
     /// The query that asks for the next page.
     next: Option<String>,
 }
@@ -43,7 +45,7 @@ struct Item {
     beneath: Option<Unfinished>,
 }
 
-fn encode(bytes: &[u8]) -> String {
+pub(super) fn encode(bytes: &[u8]) -> String {
     percent_encode(bytes, NON_ALPHANUMERIC).to_string()
 }
 
@@ -72,6 +74,8 @@ impl Node {
                 it.complete
                     && it.total.tentative == it.children.iter().map(|it| it.unfinished.tentative).sum::<u64>()
             });
+            let counted = beneath.as_ref().filter(|it| it.complete || it.total.incoming_files > 0);
+            let incoming_files = counted.map(|it| it.total.incoming_files);
             let children = beneath.into_iter().flat_map(|beneath| beneath.children);
             let unfinished: HashMap<_, _> = children.map(|child| (child.name, child.unfinished)).collect();
             let damaged = self.site.damage().paths;
@@ -96,7 +100,7 @@ impl Node {
                 })
             };
             let items = page.names.into_iter().map(describe).collect::<Result<_, PathError>>()?;
-            Ok::<_, PathError>(Listing { items, next: page.next.map(|next| encode(&next.0)) })
+            Ok::<_, PathError>(Listing { items, incoming_files, next: page.next.map(|next| encode(&next.0)) })
         };
         block_in_place(list).map_err(|error| format!("{}: {error}", spell(path)))
     }

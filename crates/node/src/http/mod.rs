@@ -8,8 +8,10 @@ mod health;
 mod jobs;
 mod listing;
 mod metrics;
+mod past;
 mod port;
 mod samples;
+mod unfinished;
 
 use std::sync::Arc;
 

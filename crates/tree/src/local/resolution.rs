@@ -116,9 +116,9 @@ impl View<'_> {
                 None => vec![rename_to_free(contested)?],
             },
             (Resolution::KeepBoth(name), true, _) => {
-                let site =
-                    self.member(conflict.site).map_or(conflict.site.to_string(), |it| it.name.to_string());
-                let name = name.clone().unwrap_or(attributed_name(&contested.name, &site, conflict.time));
+                let by = self.author_of(conflict);
+                let site = self.member(by.site).map_or(by.site.to_string(), |it| it.name.to_string());
+                let name = name.clone().unwrap_or(attributed_name(&contested.name, &site, by.time()));
                 let beside = At { dir: at.dir, name };
                 premises.extend(holder.clone().map(|holder| (contested.clone(), holder)));
                 let original = holder.map_or(Ok(Vec::new()), |holder| self.reaffirm(contested, holder))?;

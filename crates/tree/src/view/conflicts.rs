@@ -1,8 +1,9 @@
 //! The open conflicts, for people to read.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use hawser_model::{Absence, Name, Seen, SiteId, Time};
+use hawser_rules::{Stamp, Version};
 use serde::{Deserialize, Serialize};
 
 use super::View;
@@ -128,6 +129,40 @@ impl View<'_> {
         let mut conflicts: Vec<Conflict> = self.findings().into_iter().map(describe).collect();
         conflicts.sort_by(|a, b| (&a.path, &a.copy_path).cmp(&(&b.path, &b.copy_path)));
         conflicts
+    }
+
+    /// Who wrote what a side of a conflict holds. To keep a side is to save it again with its bytes and its time, perhaps
+    /// as a version of the other, and whoever does that has written none of it.
+    pub fn writer_of(&self, ino: Ino) -> Option<Stamp> {
+        let thing = self.thing(ino).ok()?;
+        let (face, name) = (thing.leader(), thing.original_name().unwrap_or(&thing.name));
+        if thing.is_directory() {
+            return Some(face.author);
+        }
+        let dir = self.directory_of(face.place.parent)?;
+        let sides = self.copies(&dir, name).into_iter().chain(self.thing_named(&dir, name));
+        let deleted = dir.members.iter().flat_map(|member| self.remains(*member, Some(name)));
+        let mut objects = BTreeSet::from([face.seen.object]);
+        objects.extend(sides.flat_map(|side| side.faces).map(|face| face.seen.object));
+        objects.extend(deleted.filter(|it| it.branch.head.body == face.body).map(|it| it.seen.object));
+
+        let mut alike: Vec<Version> = Vec::new();
+        for (id, object) in objects.into_iter().filter_map(|id| Some((id, self.object(id)?))) {
+            let older = self.superseded(id).filter_map(|seen| self.find(&object, seen)).map(|it| it.version);
+            let heads = object.branches.iter().map(|branch| branch.head.clone());
+            alike.extend(heads.chain(older).filter(|it| it.body == face.body));
+        }
+        let saved_with = alike.iter().find(|it| it.id == face.seen.version).map_or(face.mtime, |it| it.mtime);
+        let first = alike.iter().filter(|it| it.mtime == saved_with).min_by_key(|it| (it.lamport, it.id));
+        Some(first.map_or(face.author, |it| it.by))
+    }
+
+    /// Whose work gave way. A copy is named after whoever last saved or placed it, who may have kept another's.
+    pub fn author_of(&self, conflict: &Conflict) -> Stamp {
+        let named = Stamp { site: conflict.site, uid: conflict.uid, seconds: conflict.time.parts().0 };
+        let writer = conflict.copy_path.as_ref().and_then(|_| self.writer_of(conflict.ino));
+        let was_kept = || writer != self.saver_of(conflict.ino);
+        writer.filter(|_| conflict.kind == ConflictKind::EditEdit || was_kept()).unwrap_or(named)
     }
 
     /// How many open conflicts are in each directory that has any. This stays true for as long as

@@ -141,6 +141,76 @@ fn the_worst_site_comes_first_and_conflicts_are_searched_downloaded_and_settled_
 }
 
 #[test]
+fn the_console_settles_nothing_that_has_changed_since_it_was_shown() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([with_console(Site::new("bergen")), Site::new("skarv")]));
+    sh(lab.mount("bergen"), "echo first | tee deck hull keel mast");
+    converge(&lab);
+    lab.cut("skarv").unwrap();
+    sh(lab.mount("bergen"), "rm keel; echo ashore | tee deck hull mast");
+    sh(lab.mount("skarv"), "echo aboard | tee deck hull keel mast");
+    seal(&lab, "bergen");
+    lab.heal("skarv").unwrap();
+    converge(&lab);
+    browse(&lab, "changed");
+    assert_eq!(
+        sh(lab.mount("bergen"), "cat deck?* hull keel mast"),
+        "newer work\nnew work\nnew work\naboard\n"
+    );
+}
+
+#[test]
+fn the_console_reaches_all_that_was_deleted_and_each_files_conflict() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([with_console(Site::new("bergen")), Site::new("skarv")]));
+    sh(lab.mount("bergen"), r"mkdir remade alive; echo first | tee {remade,alive}/a alive/b $'latin-\xe6'");
+    converge(&lab);
+    lab.cut("skarv").unwrap();
+    sh(lab.mount("bergen"), "rm -r remade alive latin-*; mkdir remade; echo ashore | tee hull hull-2");
+    sh(lab.mount("skarv"), "echo aboard | tee alive/b hull hull-2");
+    lab.heal("skarv").unwrap();
+    converge(&lab);
+    browse(&lab, "deleted");
+    assert_eq!(sh(lab.mount("bergen"), "cat latin-* remade/a alive/{a,b}"), "first\nfirst\nfirst\naboard\n");
+}
+
+#[test]
+fn the_console_does_not_call_a_backlog_nothing() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([with_console(Site::new("bergen")), Site::new("skarv")]));
+    sh(lab.mount("bergen"), "mkdir surveys");
+    converge(&lab);
+    lab.reshape("skarv", Link::new(0.5, 100, 0.0)).unwrap();
+    fs::write(lab.mount("bergen").join("chart"), noise(1, 40_000_000)).unwrap();
+    browse(&lab, "backlog");
+}
+
+#[test]
+fn a_restore_that_its_node_broke_off_is_reported_and_can_be_finished() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([with_console(Site::new("bergen"))]));
+    let source = lab.dir().join("parts");
+    fs::create_dir(&source).unwrap();
+    (0..5000).for_each(|part| fs::write(source.join(part.to_string()), part.to_string()).unwrap());
+    people::run(&lab, "bergen", &format!("hawser import '{}' --to parts; rm -r parts", source.display()));
+    seal(&lab, "bergen");
+    browse(&lab, "break_off");
+    lab.kill("bergen-1").unwrap();
+    lab.start("bergen-1").unwrap();
+    eventually("the console", || lab.hawser("bergen", &["console"]).unwrap().status.success());
+    browse(&lab, "broken_off");
+    assert_eq!(listing(lab.mount("bergen").join("parts")).len(), 5000);
+}
+
+#[test]
 fn a_double_click_acts_once() {
     if !privileged() {
         return;

@@ -1,8 +1,10 @@
 //! Explains conflicts, and settles them.
 
+mod listed;
+
 use hawser_model::Name;
 use hawser_replica::{Command, Refusal};
-use hawser_tree::{CallError, Conflict, ConflictKind, Plan, Resolution, View};
+use hawser_tree::{CallError, Conflict, ConflictKind, Plan, Resolution, Stamp, View};
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 
@@ -10,7 +12,8 @@ use crate::access::Caller;
 use crate::serve::Node;
 use crate::status::spell;
 use crate::who::{Who, short_id, site_name};
-use crate::{ConflictReport, ResolveReport};
+use crate::{ConflictReport, Deed, ResolveReport};
+pub(crate) use listed::Listed;
 
 /// Names a conflict.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,14 +33,20 @@ impl Node {
         let rows = self.fresh().await?;
         Ok(block_in_place(|| {
             let (view, mut who) = (rows.tree(), Who::default());
-            let is_under = |conflict: &Conflict| {
-                conflict.path.get(..under.len()).is_some_and(|start| is_same(&view, start, under))
-                    || is_at(&view, conflict, under)
-            };
-            visible(caller, &view, under.len(), is_under)
-                .iter()
-                .map(|it| report(caller, &view, it, &mut who))
-                .collect()
+            let found = visible(caller, &view, under.len(), |it| is_within(&view, it, under));
+            let reports = Vec::from_iter(found.iter().map(|it| report(caller, &view, it, &mut who)));
+            let shown = found.into_iter().zip(&reports).map(|(it, report)| (it.path, report.id.clone()));
+            self.listed_conflicts.note(caller.uid, |path| begins_with(&view, path, under), shown);
+            reports
+        }))
+    }
+
+    /// For the mount's list, which any program may ask for without its user having looked.
+    pub(crate) async fn all_conflicts(&self, caller: &Caller) -> Result<Vec<ConflictReport>, String> {
+        let rows = self.fresh().await?;
+        Ok(block_in_place(|| {
+            let (view, mut who) = (rows.tree(), Who::default());
+            visible(caller, &view, 0, |_| true).iter().map(|it| report(caller, &view, it, &mut who)).collect()
         }))
     }
 
@@ -58,8 +67,23 @@ impl Node {
         how: &Resolution,
     ) -> Result<ResolveReport, String> {
         let rows = self.fresh().await?;
-        let (plan, report) = block_in_place(|| decide(caller, &rows.tree(), which, how))?;
-        self.carry_out(caller, plan).await.map(|()| report)
+        let listed = &self.listed_conflicts;
+        let (path, (plan, report)) = block_in_place(|| {
+            let view = rows.tree();
+            let conflict = find(caller, &view, which, how)?;
+            let discards = !matches!(how, Resolution::KeepBoth(_) | Resolution::Dismiss);
+            let is_by_path = matches!(which, Which::At(_));
+            if discards && is_by_path && listed.differs(caller.uid, &conflict.path, &id(&view, &conflict)) {
+                let path = spell(&conflict.path);
+                return Err(format!(
+                    "{path} or its copy has changed since you listed it\nhint: look again, with `hawser conflicts`"
+                ));
+            }
+            decide(caller, &view, &conflict, how).map(|decision| (conflict.path, decision))
+        })?;
+        self.carry_out(caller, plan).await?;
+        listed.forget(caller.uid, &path);
+        Ok(report)
     }
 
     pub(crate) async fn carry_out(&self, caller: &Caller, plan: Plan) -> Result<(), String> {
@@ -77,6 +101,14 @@ impl Node {
 pub(crate) fn is_same(view: &View, one: &[Name], other: &[Name]) -> bool {
     let rules = view.genesis().names;
     one.len() == other.len() && one.iter().zip(other).all(|(a, b)| rules.same(a, b))
+}
+
+fn begins_with(view: &View, path: &[Name], start: &[Name]) -> bool {
+    path.get(..start.len()).is_some_and(|it| is_same(view, it, start))
+}
+
+pub(crate) fn is_within(view: &View, conflict: &Conflict, path: &[Name]) -> bool {
+    begins_with(view, &conflict.path, path) || is_at(view, conflict, path)
 }
 
 fn is_at(view: &View, conflict: &Conflict, path: &[Name]) -> bool {
@@ -110,12 +142,7 @@ pub(crate) fn plan(
     if caller.may_call(view, &plan.calls[0]) { Ok(plan) } else { Err("permission denied".to_owned()) }
 }
 
-fn decide(
-    caller: &Caller,
-    view: &View,
-    which: &Which,
-    how: &Resolution,
-) -> Result<(Plan, ResolveReport), String> {
+fn find(caller: &Caller, view: &View, which: &Which, how: &Resolution) -> Result<Conflict, String> {
     let typed = if let Which::At(path) = which { path.len() } else { 0 };
     let mut named = visible(caller, view, typed, |conflict| match which {
         Which::Id(wanted) => id(view, conflict) == *wanted,
@@ -126,22 +153,25 @@ fn decide(
     if named.iter().any(is_apt) {
         named.retain(is_apt);
     }
-    let conflict = match (&named[..], which) {
-        ([one], _) => one,
+    match (&named[..], which) {
+        ([one], _) => Ok(one.clone()),
         ([], Which::Id(id)) => {
-            return Err(format!(
-                "there is no conflict {id}: it has been settled, or has changed\n{SEE_LIST}"
-            ));
+            Err(format!("there is no conflict {id}: it has been settled, or has changed\n{SEE_LIST}"))
         }
-        ([], Which::At(path)) => return Err(format!("{} has no open conflict\n{SEE_LIST}", spell(path))),
+        ([], Which::At(path)) => Err(format!("{} has no open conflict\n{SEE_LIST}", spell(path))),
         (several, _) => {
             let path = spell(&several[0].path);
-            return Err(format!(
-                "{path} has {} conflicts\nhint: give --id, from `hawser conflicts`",
-                several.len()
-            ));
+            Err(format!("{path} has {} conflicts\nhint: give --id, from `hawser conflicts`", several.len()))
         }
-    };
+    }
+}
+
+fn decide(
+    caller: &Caller,
+    view: &View,
+    conflict: &Conflict,
+    how: &Resolution,
+) -> Result<(Plan, ResolveReport), String> {
     let path = spell(&conflict.path);
     let plan = plan(caller, view, conflict, how).map_err(|why| format!("{path}: {why}\n{SEE_LIST}"))?;
     let summary = match (how, &plan.calls[0]) {
@@ -171,29 +201,49 @@ pub(crate) fn id(view: &View, conflict: &Conflict) -> String {
 
 pub(crate) fn report(caller: &Caller, view: &View, conflict: &Conflict, who: &mut Who) -> ConflictReport {
     let choices = Resolution::ALL.into_iter().filter(|how| plan(caller, view, conflict, how).is_ok());
-    let (site, user) = (site_name(view, conflict.site), who.user(conflict.uid));
-    let person = format!("{} at {site}", user.clone().unwrap_or(format!("user {}", conflict.uid)));
+    let by = view.author_of(conflict);
+    let Deed { site, uid, user, time } = who.deed(view, by);
     ConflictReport {
         id: id(view, conflict),
         kind: conflict.kind.as_str().to_owned(),
         path: spell(&conflict.path),
         copy_path: conflict.copy_path.as_deref().map(spell),
         wanted_path: conflict.wanted.as_deref().map(spell),
-        summary: explain(view, conflict, &person),
+        summary: explain(view, conflict, by, who) + &remark_on_name(view, conflict, by),
         choices: choices.map(|how| how.as_str().to_owned()).collect(),
         site,
-        uid: conflict.uid,
+        uid,
         user,
-        time: conflict.time.to_string(),
+        time,
     }
 }
 
-fn explain(view: &View, conflict: &Conflict, person: &str) -> String {
+/// Warns of a copy that is named after another site than the one whose work it holds.
+fn remark_on_name(view: &View, conflict: &Conflict, by: Stamp) -> String {
+    if by.site == conflict.site {
+        return String::new();
+    }
+    let [writer, keeper] = [by.site, conflict.site].map(|site| site_name(view, site));
+    format!(" Whatever its name says, the copy holds {writer}'s work, which {keeper} only kept.")
+}
+
+fn explain(view: &View, conflict: &Conflict, by: Stamp, who: &mut Who) -> String {
+    let mut name = |by: Stamp| {
+        format!("{} at {}", who.user(by.uid).unwrap_or(format!("user {}", by.uid)), site_name(view, by.site))
+    };
+    let person = name(by);
     let holder = conflict.path.last().and_then(|name| view.lookup(conflict.dir, name).ok());
-    let other = holder.map(|holder| holder.author).filter(|author| *author != conflict.site);
+    let writer = holder.and_then(|holder| view.writer_of(holder.ino));
+    let other = writer.map(|writer| writer.site).filter(|site| *site != by.site);
     let author = other.map_or("another site".to_owned(), |author| site_name(view, author));
     let to = conflict.wanted.as_deref().map_or(String::new(), |wanted| format!(" to {}", spell(wanted)));
     match conflict.kind {
+        ConflictKind::EditEdit | ConflictKind::SameName if other.is_none() => match writer.map(name) {
+            Some(writer) => {
+                format!("The copy is by {person}, and what has the name is by {writer}. Both are kept.")
+            }
+            None => format!("The copy is by {person}. What had the name has been moved or deleted."),
+        },
         ConflictKind::EditEdit => {
             format!(
                 "{person} saved it, and so did {author}, each unaware of the other. Both versions are kept."
