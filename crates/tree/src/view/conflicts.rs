@@ -189,6 +189,6 @@ impl View<'_> {
             || ino != Ino::ROOT
                 && self
                     .directory_of(place.parent)
-                    .is_some_and(|dir| self.things(&dir, &self.key(&place.name)).len() > 1)
+                    .is_some_and(|dir| !self.copies(&dir, &place.name).is_empty())
     }
 }

@@ -174,6 +174,7 @@ fn the_console_reaches_all_that_was_deleted_and_each_files_conflict() {
     sh(lab.mount("skarv"), "echo aboard | tee alive/b hull hull-2");
     lab.heal("skarv").unwrap();
     converge(&lab);
+    sh(lab.mount("bergen"), "echo more | tee -a 'hull ('*");
     browse(&lab, "deleted");
     assert_eq!(sh(lab.mount("bergen"), "cat latin-* remade/a alive/{a,b}"), "first\nfirst\nfirst\naboard\n");
 }
