@@ -178,7 +178,11 @@ impl Restorer<'_> {
                     news: block_in_place(|| self.node.site.view().log().deletes_since(seconds)),
                 }
             }
-            (None, Some(last)) => self.read(|view| Line::before_removal(view, &spot.dirs, last)),
+            (None, Some(last)) => self.read(|view| {
+                // A namesake from which nothing was deleted must not hide the directory that had the files.
+                let had_files = |dir: &&&Remains| view.restorable(dir.seen.object, None).next().is_some();
+                Line::before_removal(view, &spot.dirs, removed.iter().find(had_files).unwrap_or(last))
+            }),
             (None, None) => {
                 return Err("it is not deleted\nhint: give --since 1h for what was deleted from it".into());
             }
