@@ -70,6 +70,8 @@ pub(crate) struct OwnSide {
     shared_bytes: u64,
     /// The conflict copies of its name, if it is one of them.
     copies: Vec<Content>,
+    /// What the other side has lately held. It still begins with each, if it has only been appended to.
+    others_past: Vec<Content>,
 }
 
 impl OwnSide {
@@ -118,11 +120,13 @@ impl FileSystem {
         let run = *self.0.append_runs.lock().0.get(&item.place).filter(|run| run.file == item.ino)?;
         let Body::File(content) = item.body else { return None };
         let copies = if item.is_copy { rows.tree().copies_at(&item.place) } else { Vec::new() };
+        let others_past = rows.tree().earlier_bytes(&state.item, &item).unwrap_or_default();
         (run.last.elapsed() < RUN_ENDS_AFTER).then_some(OwnSide {
             item,
             content,
             shared_bytes: run.began_at,
             copies,
+            others_past,
         })
     }
 
@@ -134,11 +138,17 @@ impl FileSystem {
         base: Content,
         appended: Content,
     ) -> Option<Saved> {
-        let (site, own_bytes) = (&self.0.site, own.content);
-        let length = own.shared_bytes.min(COMPARED_BYTES);
-        let read = async |content| site.read(content, own.shared_bytes - length, length as usize).await.ok();
-        if base.size <= own.shared_bytes || length > 0 && read(base).await? != read(own_bytes).await? {
+        let own_bytes = own.content;
+        if base.size <= own.shared_bytes || !self.agree_before(own.shared_bytes, base, own_bytes).await? {
             return None;
+        }
+        for earlier in &own.others_past {
+            // An append never waits for old bytes to be fetched.
+            let is_here = self.0.site.content().holds(*earlier).unwrap_or(false);
+            if earlier.size > base.size || is_here && !self.agree_before(earlier.size, base, *earlier).await?
+            {
+                return None;
+            }
         }
         if self.repeats_any(&own.copies, appended, base.size).await? {
             return None;
@@ -147,6 +157,13 @@ impl FileSystem {
         let tail = [Patch::Copied(own_bytes.size..size, appended, base.size)];
         let build = move |store: &Store| store.edit(own_bytes, size, &tail, |_, _| Ok(()));
         self.build_on(&[own_bytes], build).await.ok()
+    }
+
+    /// Whether two files have the same bytes just before `end`.
+    async fn agree_before(&self, end: u64, one: Content, other: Content) -> Option<bool> {
+        let length = end.min(COMPARED_BYTES);
+        let read = async |content| self.0.site.read(content, end - length, length as usize).await.ok();
+        Some(length == 0 || read(one).await? == read(other).await?)
     }
 
     /// Whether the bytes of `appended` that begin at `from` may have come out of one of the `copies`.
