@@ -17,10 +17,15 @@ Of nine copies on two cores, three had their link reopened twice, and one of tho
 
 Then 40 of 40 passed, ten at a time on one to four cores, and no link stalled. So did 40 more after all but the last of the changes below.
 
+None of the three needs [previews](previews.md), which have since gone. Unit tests make the last two happen at will, and fail at ffea39cb:
+`a_burst_of_saves_passes_a_backlog_that_…` in `wan/src/fetch/tests/freshness.rs`, and `saves_stay_fresh_when_their_link_reopens_…` in `tools/sim/tests/all/bounds.rs`.
+
 For the third we judged two other ways. Drawing no line below 512 entries has fewer states, but a short backlog of drawings would lose its order, and with that its bases.
 Never moving a line while a backlog lasts would make hours of a firm's saves fresh at each return of a link that comes and goes.
 
 ## The benchmark
+
+These figures are with previews.
 
 | Cause | Remedy |
 |---|---|

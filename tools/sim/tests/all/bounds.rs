@@ -66,6 +66,25 @@ fn talk(mut ends: [(&mut Exchange, &mut Replica); 2], now: Duration) {
 }
 
 #[test]
+fn saves_stay_fresh_when_their_link_reopens_before_they_have_crossed() {
+    let [(mut at_hub, mut hub), (mut at_sea, mut vessel)] =
+        [PRIMARY, RELAY].map(|site| (Exchange::new(signing_key(site), Duration::ZERO), Replica::new(site)));
+    let (origin, mut lasts) = (Log::new(&vessel.rows).origin(), Vec::new());
+    for (name, seconds) in [("old", 0), ("new", 1)] {
+        let now = Duration::from_secs(seconds);
+        work(&mut vessel, name, 150, 0);
+        lasts.push(Log::new(&vessel.rows).held().get(origin));
+        at_sea.handle_tick(now, &Log::new(&vessel.rows));
+        at_hub.handle_connected(now, View::new(&vessel.rows).site());
+        at_sea.handle_connected(now, View::new(&hub.rows).site());
+        talk([(&mut at_hub, &mut hub), (&mut at_sea, &mut vessel)], now);
+    }
+    let lamport = |seq| Log::new(&hub.rows).entry(EntryId { origin, seq }).unwrap().lamport;
+    assert!(at_hub.horizon().covers(origin, lamport(lasts[0])));
+    assert!(!at_hub.horizon().covers(origin, lamport(lasts[0] + 1)));
+}
+
+#[test]
 fn a_backlog_is_still_one_when_it_is_passed_on_and_later_saves_are_not() {
     for (entries, is_backlog) in [(200, true), (3, false)] {
         let [(mut at_hub, mut hub), (mut at_sea, mut vessel), (mut ashore, mut office)] =

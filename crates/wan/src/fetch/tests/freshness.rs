@@ -57,6 +57,19 @@ fn a_burst_of_saves_passes_a_backlog_that_has_not_begun() {
 }
 
 #[test]
+fn a_burst_of_saves_passes_a_backlog_that_was_given_up_with_its_link() {
+    let mut world = behind_a_backlog();
+    world.run(3);
+    world.cut(HERE, AUTHOR);
+    world.run(5);
+    let saves = Vec::from_iter((2000..2150).map(|file| world.save(file, &noise(file, 1000))));
+    world.run(1);
+    world.connect(HERE, AUTHOR);
+    world.run(8);
+    assert!(has_landed(&world, &saves));
+}
+
+#[test]
 fn a_burst_of_saves_does_not_wait_for_the_log() {
     let mut world = World::new();
     world.run(2);
