@@ -285,7 +285,10 @@ impl Tree<'_> {
                     landed.ino = self.header.next_ino();
                 }
             }
-            let logged = Vec::from_iter(shown.into_iter().filter_map(|face| record.as_logged(face)));
+            // Equal forks may all come to one version, which has one face.
+            let mut once = HashSet::new();
+            let logged = shown.into_iter().filter_map(|face| record.as_logged(face));
+            let logged = Vec::from_iter(logged.filter(|face| once.insert(face.seen)));
             self.store(object, Record { sketch: None, ..record });
             // The draft's own versions must not stay on show while something waits. A save would name them in the log.
             self.touched.files.entry(object).and_modify(|was| *was = logged);
