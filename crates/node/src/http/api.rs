@@ -130,8 +130,7 @@ async fn restore(
 ) -> Answer<Value> {
     let (node, path) = (ready(&node)?.clone(), path_of(&uri)?);
     let what = version.map_or(Restore::Deleted { since: None }, Restore::Version);
-    let order =
-        Order { kind: "restore".into(), subject: spell(&path), request: codec::encode(&(&path, &what)) };
+    let order = Order { kind: "restore", subject: spell(&path), request: codec::encode(&(&path, &what)) };
     answer(
         jobs.run(order, async move |progress| node.restore(&Caller::ROOT, &path, &what, &progress).await)
             .await,
@@ -160,8 +159,7 @@ async fn go_back(
     let by = by.map(|user| block_in_place(|| crate::uid_of(user.trim()))).transpose().map_err(bad_request)?;
     let site = site.map(|site| site.trim().parse()).transpose().map_err(bad_request)?;
     let wish = GoBack { at: Time::from_parts(at, 0), by, site, to: None, confirmed };
-    let order =
-        Order { kind: "restore".into(), subject: spell(&path), request: codec::encode(&(&path, &wish)) };
+    let order = Order { kind: "restore", subject: spell(&path), request: codec::encode(&(&path, &wish)) };
     let work = async move |progress| node.go_back(&Caller::ROOT, &path, &wish, &progress).await;
     answer(match confirmed {
         true => jobs.run(order, work).await,
@@ -214,7 +212,7 @@ async fn resolve(
         (None, Some(ids)) => {
             let (subject, request) = (format!("{} conflicts", ids.len()), codec::encode(&(&ids, choice)));
             let work = async move |progress| node.resolve_all(&ids, &how, &progress).await;
-            jobs.run(Order { kind: "resolve".into(), subject, request }, work).await
+            jobs.run(Order { kind: "resolve", subject, request }, work).await
         }
         _ => return Err(bad_request("give either `id` or `ids`")),
     })

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use hawser_model::{Content, Name};
+use hawser_model::{Added, Content, Name};
 use hawser_tree::{Conflict, Item, Resolution, View};
 use hawser_wan::Waiting;
 use serde::{Deserialize, Serialize};
@@ -24,14 +24,15 @@ const GONE: &str = "it has been settled, or has changed";
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(super) struct Search {
-    /// A path, percent-encoded, that it must be at or beneath.
-    pub at: String,
     /// Words that must all be in its paths, its kind, or its authors' names and sites.
     search: String,
     /// How many matches come before the page.
     skip: usize,
     /// Whether to give the ids of all matches.
     ids: bool,
+    /// A path, percent-encoded, that it must be at or beneath.
+    #[serde(default, with = "Added::<7342>")]
+    pub at: String,
 }
 
 #[derive(Serialize)]
@@ -40,6 +41,7 @@ pub(super) struct Page {
     first: Vec<Entry>,
     ids: Vec<String>,
     /// The path of each of those.
+    #[serde(with = "Added::<7343>")]
     paths: Vec<String>,
 }
 

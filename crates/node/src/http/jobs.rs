@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use hawser_model::Time;
 use hawser_wan::Waiting;
 use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::Value;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
@@ -25,10 +25,10 @@ const BROKEN_OFF: &str = "it was broken off; see the node's log";
 type Outcome = Result<Value, String>;
 
 /// What a job is to do. An equal one that is running is not begun again.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize)]
 pub(super) struct Order {
     /// `restore` or `resolve`.
-    pub kind: String,
+    pub kind: &'static str,
     /// A path, or a number of conflicts, in words.
     pub subject: String,
     /// All that was asked, exactly.
@@ -75,7 +75,9 @@ impl Jobs {
 
     /// They begin with those that the node's last life did not finish.
     fn all(&self) -> MutexGuard<'_, Vec<Job>> {
-        let failed = |Note { order, began }| {
+        let failed = |Note { kind, subject, began }| {
+            let kind = if kind == "resolve" { "resolve" } else { "restore" };
+            let order = Order { kind, subject, request: Vec::new() };
             let error = format!(
                 "{}: not finished when the node stopped, so only a part may be done. Do it again.",
                 order.subject
@@ -107,10 +109,10 @@ impl Jobs {
                 let ((done, outcome), (tell, progress)) =
                     (watch::channel(None), watch::channel(Waiting::default()));
                 let (work, began) = (work(tell), SystemTime::now().into());
-                let (note, data) =
-                    (Note { order: order.clone(), began }, self.node.get().map(|it| it.data.clone()));
+                let note = Note { kind: order.kind.to_owned(), subject: order.subject.clone(), began };
+                let (request, data) = (order.request.clone(), self.node.get().map(|it| it.data.clone()));
                 tokio::spawn(async move {
-                    let note = block_in_place(|| data.map(|data| note.leave(&data)));
+                    let note = block_in_place(|| data.map(|data| note.leave(&data, &request)));
                     let outcome = work.await.map(|it| serde_json::json!(it));
                     block_in_place(|| note.filter(|_| outcome.is_ok()).map(std::fs::remove_file));
                     done.send_replace(Some(outcome))

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use hawser_model::{Kind, MAX_NAME_BYTES, Name};
+use hawser_model::{Added, Kind, MAX_NAME_BYTES, Name};
 use hawser_tree::{Cursor, Listed};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use serde::Serialize;
@@ -21,10 +21,11 @@ const NAMES_PER_PAGE: usize = 100;
 #[derive(Serialize)]
 pub(super) struct Listing {
     items: Vec<Item>,
-    /// How many files are on their way, here or beneath. A new one is no item yet. `None` if that is not known.
-    incoming_files: Option<u64>,
     /// The query that asks for the next page.
     next: Option<String>,
+    /// How many files are on their way, here or beneath. A new one is no item yet. `None` if that is not known.
+    #[serde(with = "Added::<7341>")]
+    incoming_files: Option<u64>,
 }
 
 #[derive(Serialize)]

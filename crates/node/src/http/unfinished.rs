@@ -8,21 +8,21 @@ use std::path::{Path, PathBuf};
 use hawser_model::Time;
 use serde::{Deserialize, Serialize};
 
-use super::jobs::Order;
 use crate::who::short_id;
 
 const PREFIX: &str = "unfinished-job-";
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Note {
-    pub order: Order,
+    pub kind: String,
+    pub subject: String,
     pub began: Time,
 }
 
 impl Note {
     /// Returns the file, to be removed when the job has succeeded. A full disk must not keep the job from running.
-    pub(super) fn leave(&self, data: &Path) -> PathBuf {
-        let path = data.join(format!("{PREFIX}{}", short_id(&self.order.request)));
+    pub(super) fn leave(&self, data: &Path, request: &[u8]) -> PathBuf {
+        let path = data.join(format!("{PREFIX}{}", short_id(&request)));
         let write = || -> io::Result<()> {
             let mut file =
                 OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
