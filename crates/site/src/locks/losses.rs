@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{LostLock, table};
 use crate::order::Row;
 
+/// Those of earlier losses make way beyond this. The latest loss is remembered whole.
 const REMEMBERED_LOCKS: usize = 4096;
 
 /// Counts the occasions on which a node has lost something.
@@ -48,8 +49,9 @@ pub(crate) fn note_release(txn: &mut Txn, node: NodeId) {
     note(txn, node, |_| {});
     let mut locks = table::held_on(txn, |id| id == node);
     if !locks.is_empty() {
+        let kept = locks.len().max(REMEMBERED_LOCKS);
         locks.extend(released_from(txn, |id| id == node));
-        locks.truncate(REMEMBERED_LOCKS);
+        locks.truncate(kept);
         txn.put(Table::Host, Row::Released.key().number(node.0), &locks);
     }
 }
