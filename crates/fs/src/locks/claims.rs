@@ -52,11 +52,11 @@ pub enum Use {
     Run,
     /// It is open for writing, but not by Samba.
     Write,
-    /// Samba has it open for reading.
+    /// Samba has it open for reading, or for something other than its bytes.
     SambaRead,
     /// Samba has it open for writing.
     SambaWrite,
-    /// Samba is deleting, renaming or replacing it.
+    /// Samba is deleting, renaming or replacing it, or replacing one of its streams.
     SambaRemove,
 }
 
@@ -105,6 +105,9 @@ struct Table {
     lost: HashMap<u64, (Program, Ino)>,
     /// Those that are lost whenever it is given up.
     fenced: HashMap<u64, (Fence, (Program, Ino))>,
+    /// The Samba processes that are trying to open a file for writing. Each has an `O_PATH` descriptor of it
+    /// already, and if that counted, two on different nodes would keep each other out.
+    applying: HashMap<u64, (u32, Ino)>,
     last_id: u64,
 }
 
@@ -113,7 +116,7 @@ pub struct Claim {
     table: Arc<Mutex<Table>>,
     file: Ino,
     id: u64,
-    /// Set if it has a lock in the site's table, with `id` as the owner.
+    /// Set if it may have a lock in the site's table, with `id` as the owner.
     locked_at: Option<(Site, Runtime)>,
 }
 
@@ -129,6 +132,12 @@ impl Claims {
     pub fn record_under(&self, fence: Fence, file: Ino, by: Program) -> Claim {
         let claim = self.next(file);
         self.table.lock().fenced.insert(claim.id, (fence, (by, file)));
+        claim
+    }
+
+    fn record_application(&self, file: Ino, by: Program) -> Claim {
+        let claim = self.next(file);
+        self.table.lock().applying.insert(claim.id, (by.id, file));
         claim
     }
 
@@ -163,6 +172,7 @@ impl Drop for Claim {
         let (file, id, mut table) = (self.file, self.id, self.table.lock());
         table.lost.remove(&id);
         table.fenced.remove(&id);
+        table.applying.remove(&id);
         if table.held.get_mut(&file).is_some_and(|all| all.remove(&id).is_some() && all.is_empty()) {
             table.held.remove(&file);
         }
@@ -194,7 +204,14 @@ impl FileSystem {
             drop(self.0.creating.write().await);
         }
         let merged = self.0.site.view().tree().numbers_of(file).into_iter().filter(|other| *other != file);
-        merged.chain([file]).flat_map(|number| self.0.claims.uses_of(number)).collect()
+        let mut uses = Vec::new();
+        for number in merged.chain([file]) {
+            let is_applying =
+                |pid| self.0.claims.table.lock().applying.values().any(|it| *it == (pid, number));
+            let is_open = self.clients_with_open(number).await.iter().any(|it| !is_applying(it.pid()));
+            uses.extend(self.0.claims.uses_of(number).into_iter().chain(is_open.then_some(Use::SambaRead)));
+        }
+        uses
     }
 
     /// The files that are open for writing on this node.
@@ -219,6 +236,7 @@ impl FileSystem {
     /// Fails with `ETXTBSY` if a conflicting claim outlasts the wait for its release.
     pub(crate) async fn claim(&self, file: Ino, wanted: Use, by: Program) -> Result<Claim> {
         let (mut first_refusal, mut pause) = (None, FIRST_PAUSE);
+        let _applying = (wanted == Use::SambaWrite).then(|| self.0.claims.record_application(file, by));
         loop {
             let tried_at = Instant::now();
             let patience = match self.try_claim(file, wanted, by).await {
@@ -245,11 +263,11 @@ impl FileSystem {
         if self.0.claims.uses_of(file).into_iter().any(|held| wanted.is_kept_out_by(held, false)) {
             return Err(Obstacle::Conflict);
         }
+        claim.locked_at = (wanted == Use::Run).then(|| (site.clone(), Runtime::current()));
         if !self.has_neighbours() || wanted == Use::SambaRead {
             return Ok(claim);
         }
         if wanted == Use::Run {
-            claim.locked_at = Some((site.clone(), Runtime::current()));
             self.announce(running(file, claim.id, by.uid, ANNOUNCED)).await;
             // No call may depend on a minority. A writer on a silent node is stopped at its save instead.
             if self.ask_others(file, wanted).await?.len() + 1 < site.nodes().len() {
@@ -270,6 +288,23 @@ impl FileSystem {
             }
         }
         Ok(claim)
+    }
+
+    /// Call it when the site has given this node up, and so has released the locks of the programs that run here.
+    /// A writer that has opened one meanwhile is stopped at its save.
+    pub(crate) async fn lock_running_programs_again(&self) {
+        let (site, table, mut locks) = (&self.0.site, &self.0.claims.table, Vec::new());
+        for (file, claims) in &table.lock().held {
+            let runs = claims.iter().filter(|(_, (held, _))| *held == Use::Run && self.has_neighbours());
+            locks.extend(runs.map(|(id, (_, by))| running(*file, *id, by.uid, ANNOUNCED)));
+        }
+        for lock @ Lock { file, owner, .. } in locks {
+            let _ = site.try_lock(Lock { range: ANNOUNCED..=UNANSWERED, ..lock }).await;
+            let has_ended = table.lock().held.get(&file).is_none_or(|claims| !claims.contains_key(&owner));
+            if has_ended {
+                site.unlock(file, Family::Running, owner, ANNOUNCED..=UNANSWERED).await;
+            }
+        }
     }
 
     /// Returns the nodes that have answered.

@@ -12,10 +12,10 @@ use std::time::{Duration, Instant};
 use hawser_site::{Family, Lock, Mode};
 use hawser_tree::Ino;
 
-use crate::HandleId;
 use crate::callers::inquiry::Inquiry;
 use crate::callers::process::Process;
 use crate::file_system::Shared;
+use crate::{FileSystem, HandleId};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -29,11 +29,18 @@ struct Mapped {
     is_visible: bool,
 }
 
+/// No program knows of these locks, or of those on running programs. So if the node loses them, this takes both kinds again.
 pub(crate) async fn lock_mappings(shared: Weak<Shared>) {
     let (mut locked, mut rest) = (HashMap::<HandleId, Mapped>::new(), LOOK_EVERY);
+    let mut locked_under = None;
     loop {
         tokio::time::sleep(rest).await;
         let Some(shared) = shared.upgrade() else { continue };
+        let fence = shared.site.fence();
+        let are_lost = locked_under.replace(fence).is_some_and(|earlier| earlier != fence);
+        if are_lost {
+            FileSystem(shared.clone()).lock_running_programs_again().await;
+        }
         let handles = shared.handles.those(|handle| handle.could_be_mapped());
         let (began, device) = (Instant::now(), shared.device.get().copied());
         let processes: HashSet<Process> = handles.iter().filter_map(|handle| handle.process).collect();
@@ -63,7 +70,7 @@ pub(crate) async fn lock_mappings(shared: Weak<Shared>) {
                 continue;
             }
             locked.insert(handle.id, Mapped { file, is_visible: is_visible || was_visible });
-            if ended.remove(&handle.id).is_none() {
+            if ended.remove(&handle.id).is_none() || are_lost {
                 let (family, owner, pid) =
                     (Family::Mapping, handle.id.0, handle.process.map_or(0, Process::pid));
                 let (uid, range, mode) = (handle.uid, 0..=0, Mode::Shared);

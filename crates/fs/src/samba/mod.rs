@@ -5,14 +5,14 @@
 pub(crate) mod long_names;
 pub(crate) mod stand_ins;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Instant;
 
 use hawser_model::{Kind, Name, NameRules};
 use hawser_tree::{At, CallError, Ino};
 
 use crate::callers::inquiry::Inquiry;
-use crate::callers::process::Process;
+use crate::callers::process::{Process, is_over};
 use crate::editors::{Address, Moved};
 use crate::error::Cause;
 use crate::names::respelling::spelling;
@@ -35,11 +35,20 @@ pub(crate) struct Documents {
     open: HashMap<Process, HashMap<HandleId, ([Address; 2], Ino)>>,
     /// When it last asked for each file's attributes.
     examined: Recent<(Process, Ino), Instant>,
+    /// All that have examined any file, as Samba does whenever it opens one.
+    clients: HashSet<Process>,
 }
 
 impl Documents {
     pub fn new() -> Self {
-        Self { open: HashMap::new(), examined: Recent::new(EXAMINED_FILES) }
+        Self { open: HashMap::new(), examined: Recent::new(EXAMINED_FILES), clients: HashSet::new() }
+    }
+
+    fn note_examined(&mut self, client: Process, file: Ino) {
+        self.examined.insert((client, file), Instant::now());
+        if self.clients.insert(client) {
+            self.clients.retain(|client| client.may_be_running());
+        }
     }
 
     pub fn opened(&mut self, (client, name): (Process, Address), handle: HandleId, ino: Ino) {
@@ -93,7 +102,7 @@ impl FileSystem {
         let process = (may_matter && metadata.kind != Kind::Directory)
             .then(|| self.0.threads.process_of(caller.thread));
         let Some(client) = process.flatten().filter(|it| it.is_samba()) else { return metadata };
-        self.0.documents.lock().examined.insert((client, metadata.ino), Instant::now());
+        self.0.documents.lock().note_examined(client, metadata.ino);
         Metadata { linked: metadata.linked || is_replaced(), ..metadata }
     }
 
@@ -121,7 +130,7 @@ impl FileSystem {
     }
 
     /// Whether an unlink is meant for an earlier version. Windows deletes a file only at its last close, and Samba
-    /// does that by name, though another site's version may have taken the name since. Just before, it examines the handle that it is closing.
+    /// does that by name, though another version may have taken the name since. Just before, it examines the handle that it is closing.
     pub(crate) async fn deletes_earlier_version(&self, caller: Caller, at: &At) -> bool {
         let Some(client) = self.0.threads.process_of(caller.thread).filter(|it| it.is_samba()) else {
             return false;
@@ -133,10 +142,23 @@ impl FileSystem {
         let name = self.address_in(&rows, caller, at);
         let mut open = self.0.documents.lock().other_versions((client, name), present.ino);
         open.extend(by_path.iter().filter(|ino| **ino != present.ino));
-        // It has become a copy, has been moved elsewhere, or has given way to another site's version.
-        let is_displaced = |ino: &Ino| view.stat(*ino).is_ok() || !view.was_unlinked(*ino);
         let examined = |ino: &Ino| self.0.documents.lock().examined.get(&(client, *ino)).copied();
-        open.iter().any(|ino| is_displaced(ino) && examined(ino) >= examined(&present.ino))
+        open.iter().any(|ino| examined(ino) >= examined(&present.ino))
+    }
+
+    /// The clients that have any descriptor of `file`, according to the kernel. The node is not told of the
+    /// `O_PATH` descriptor that Samba has for a stream, or for a handle that is only for deleting.
+    pub(crate) async fn clients_with_open(&self, file: Ino) -> Vec<Process> {
+        let mut clients = Vec::from_iter(self.0.documents.lock().clients.iter().copied());
+        let Some(&device) = self.0.device.get().filter(|_| !clients.is_empty()) else { return Vec::new() };
+        let shared = self.0.clone();
+        hawser_site::blocking(move || {
+            let has_open =
+                |pid| shared.inquire(Inquiry::HasOpen { pid, device, inode: file.0 }) == Some(true);
+            clients.retain(|client| has_open(client.pid()) && !is_over(client.life()));
+            clients
+        })
+        .await
     }
 
     /// The files that `client` has open by that name, according to the kernel. A handle that is only for attributes
