@@ -19,6 +19,32 @@ use crate::{Errno, FileSystem, Result};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
+/// A database, and what lies beside its name. That alone does not make the log its own.
+struct Files {
+    database: Item,
+    /// Its log, or else its journal.
+    log: Item,
+    kind: Companion,
+    index: Option<Item>,
+    /// It is shown under the name that it wants.
+    holds_place: bool,
+}
+
+impl Files {
+    fn all(&self) -> impl Iterator<Item = &Item> {
+        [&self.database, &self.log].into_iter().chain(&self.index)
+    }
+}
+
+/// Who has left a database's files behind.
+#[derive(Clone, Copy)]
+enum LeftBy {
+    /// A program on this node, which had locked that version.
+    Program(Ino),
+    /// The result then claims no name, since this site may have been restored from a backup.
+    DeadNode,
+}
+
 impl FileSystem {
     /// Call it before removing the name `companion`. SQLite does that once the database is whole without it,
     /// and other sites must hear of the two in that order.
@@ -41,23 +67,26 @@ impl FileSystem {
     /// that was written, and the companion is closed only afterwards: by SQLite, or by the kernel after a kill.
     pub(crate) async fn hand_over_database(&self, file: &OpenFile) -> Result<()> {
         let item = file.state.lock().await.item.clone();
-        let Some((database, _, companion)) = self.database_with_companion(&item) else { return Ok(()) };
+        let Some(Files { database, log, .. }) = self.database_with_companion(&item) else { return Ok(()) };
         let mut saved = Ok(());
-        for file in [companion, database].into_iter().filter_map(|item| self.0.files.get(item.ino)) {
+        for file in [log, database].into_iter().filter_map(|item| self.0.files.get(item.ino)) {
             saved = saved.and(self.save_for_others(&file, None).await);
         }
         saved
     }
 
-    /// The database that `file` is or belongs to, with its log or else its journal.
-    fn database_with_companion(&self, file: &Item) -> Option<(Item, Companion, Item)> {
+    /// The database that `file` is or belongs to, if that has a log or a journal.
+    fn database_with_companion(&self, file: &Item) -> Option<Files> {
         let rows = self.0.site.view();
         // It may have got another name since its handle last looked.
         let file = rows.stat(file.ino).unwrap_or_else(|_| file.clone());
-        let database = rows.tree().database_of(&file.place).map_or(file, |(_, it)| it);
-        let find = |kind| Some((kind, rows.tree().companion_of(&database.place, kind)?));
-        let (kind, companion) = find(Companion::Wal).or_else(|| find(Companion::Journal))?;
-        Some((database, kind, companion))
+        let view = rows.tree();
+        let database = view.database_of(&view.shown_place(&file)?).map_or(file, |(_, it)| it);
+        let place = view.shown_place(&database)?;
+        let find = |kind| Some((kind, view.companion_of(&place, kind)?));
+        let (kind, log) = find(Companion::Wal).or_else(|| find(Companion::Journal))?;
+        let index = view.companion_of(&place, Companion::Index).filter(|_| kind == Companion::Wal);
+        Some(Files { holds_place: place == database.place, database, log, kind, index })
     }
 
     /// If the release of `handle` would throw away a database's writes, or let other sites see a part of one that
@@ -65,9 +94,7 @@ impl FileSystem {
     pub(crate) async fn let_go_with_database(&self, handle: &Arc<Handle>, _: &Turn<'_>) -> bool {
         let mut state = handle.file.state.lock().await;
         // Files that are only being copied here must stay just as they are.
-        if state.database.is_none() {
-            return false;
-        }
+        let Some(locked) = state.database else { return false };
         let is_last_writer = |unsaved: &Unsaved| unsaved.writers.keys().eq([&handle.id]);
         let is_kept = state.kept_under.is_some() && state.unsaved.as_ref().is_some_and(is_last_writer);
         if !is_kept {
@@ -83,7 +110,7 @@ impl FileSystem {
             }
             loop {
                 fs.0.site.watch_locks(|| !fs.is_in_use(ino)).await;
-                if fs.clear_up(ino, true).await {
+                if fs.clear_up(ino, LeftBy::Program(locked)).await {
                     break;
                 }
                 sleep(TRY_AGAIN_AFTER).await;
@@ -93,12 +120,12 @@ impl FileSystem {
         true
     }
 
-    /// Whether the database that `file` is or belongs to has a companion, and is locked. It is found anew each
+    /// Whether the database that `file` is or belongs to has a companion, and any of them is locked. It is found anew each
     /// time, since another site's version may take its name as soon as it is not.
     fn is_in_use(&self, file: Ino) -> bool {
         let rows = self.0.site.view();
         let found = rows.stat(file).ok().and_then(|file| self.database_with_companion(&file));
-        found.is_some_and(|(database, ..)| rows.tree().is_locked(database.ino))
+        found.is_some_and(|files| files.all().any(|it| rows.tree().is_locked(it.ino)))
     }
 
     /// Does what the next program to open the database of `part` would: rolls back the transaction in its journal, or copies
@@ -106,25 +133,39 @@ impl FileSystem {
     /// and by two that close at once. Otherwise the first reader at each other site would make a version of its own.
     ///
     /// Returns false if it must be tried again, since a program has come meanwhile or the disk is full.
-    async fn clear_up(&self, part: Ino, claim: bool) -> bool {
-        !matches!(self.try_to_clear_up(part, claim).await, Err(Errno::AGAIN | Errno::NOSPC))
+    async fn clear_up(&self, part: Ino, left_by: LeftBy) -> bool {
+        !matches!(self.try_to_clear_up(part, left_by).await, Err(Errno::AGAIN | Errno::NOSPC))
     }
 
-    async fn try_to_clear_up(&self, part: Ino, claim: bool) -> Result<()> {
+    /// Whether the log is known to have been written under a lock on this version of the database.
+    async fn is_own_log(&self, Files { database, log, .. }: &Files, left_by: LeftBy) -> bool {
+        let written_under = match self.0.files.get(log.ino) {
+            Some(log) => log.state.lock().await.database,
+            None => None,
+        };
+        let rows = self.0.site.view();
+        let is_database = |locked| rows.stat(locked).is_ok_and(|it| it.ino == database.ino);
+        // What has come from another site is that site's to go on with.
+        log.author == rows.tree().site()
+            && written_under.is_none_or(is_database)
+            && match left_by {
+                LeftBy::Program(locked) => is_database(locked),
+                LeftBy::DeadNode => rows.tree().was_left_with_log(database.ino),
+            }
+    }
+
+    async fn try_to_clear_up(&self, part: Ino, left_by: LeftBy) -> Result<()> {
         let (site, rows) = (&self.0.site, self.0.site.view());
         let found = rows.stat(part).ok().and_then(|file| self.database_with_companion(&file));
-        let Some((database, kind, companion)) = found else { return Ok(()) };
-        let (&Body::File(old), &Body::File(pages)) = (&database.body, &companion.body) else { return Ok(()) };
-        // What has come from another site is that site's to go on with.
-        if pages != Content::EMPTY && companion.author != rows.tree().site() {
-            return Ok(());
-        }
-        let index =
-            rows.tree().companion_of(&database.place, Companion::Index).filter(|_| kind == Companion::Wal);
-        let files = [database.clone(), companion].into_iter().chain(index);
-        let premises: Vec<_> = files.filter_map(|file| Some((rows.tree().locate(file.ino)?, file))).collect();
+        let Some(files @ &Files { ref database, ref log, kind, .. }) = found.as_ref() else { return Ok(()) };
+        let (&Body::File(old), &Body::File(pages)) = (&database.body, &log.body) else { return Ok(()) };
+        let premises =
+            Vec::from_iter(files.all().filter_map(|it| Some((rows.tree().locate(it.ino)?, it.clone()))));
         let _pins = [old, pages].map(|content| site.content().pin(content));
         drop(rows);
+        if pages != Content::EMPTY && !self.is_own_log(files, left_by).await {
+            return Ok(());
+        }
 
         let recover = move |store: &Store| match kind {
             Companion::Wal if wal::is_sqlite(store, old, pages)? => {
@@ -137,10 +178,12 @@ impl FileSystem {
         let mut calls = Vec::new();
         if let Some(saved) = &recovered {
             site.secure(saved).await.map_err(Cause::errno)?;
+            let claim = files.holds_place && matches!(left_by, LeftBy::Program(_));
             calls.push(Call::Save(Save { claim, ..Save::new(database.ino, saved.content, now()) }));
         }
         calls.extend(premises.iter().skip(1).map(|(at, _)| Call::Unlink(at.clone(), None)));
-        let plan = Plan { premises, unlocked: vec![database.ino], calls, clears_up: true, ..Plan::default() };
+        let unlocked = files.all().map(|file| file.ino).collect();
+        let plan = Plan { premises, unlocked, calls, clears_up: true, ..Plan::default() };
         match site.execute(Command::CarryOut { uid: database.attrs.uid, plan }).await {
             Err(Refusal::Call(CallError::Changed)) => Err(Errno::AGAIN),
             _ => Ok(()),
@@ -149,8 +192,6 @@ impl FileSystem {
 }
 
 /// Has the leader clear up the databases that were open on a node which has died or stopped.
-///
-/// They claim no name, since this site may have been restored from a backup.
 pub(crate) async fn clear_up_after_dead_nodes(shared: Weak<Shared>) {
     loop {
         sleep(TRY_AGAIN_AFTER).await;
@@ -163,7 +204,7 @@ pub(crate) async fn clear_up_after_dead_nodes(shared: Weak<Shared>) {
         let held = site.view().tree().held_by(NO_NODE);
         for ino in held {
             let Ok(file) = site.view().stat(ino) else { continue };
-            if !fs.is_in_use(ino) && fs.clear_up(ino, false).await {
+            if !fs.is_in_use(ino) && fs.clear_up(ino, LeftBy::DeadNode).await {
                 // It can fail only if the file is gone, and its hold with it.
                 drop(site.call(file.attrs.uid, Call::Release { ino, node: NO_NODE }).await);
             }

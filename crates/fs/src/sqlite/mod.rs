@@ -47,12 +47,12 @@ pub(crate) struct Role {
     pub database: Option<Ino>,
     /// Which companion it is.
     pub companion: Option<Companion>,
-    /// It is an index, which SQLite can make again. That is not told by its name alone: SQLite has locked its database here.
+    /// It is an index, which SQLite can make again.
     pub is_disposable: bool,
     /// Not even an `fsync` lets other sites see it.
     pub stays_here: bool,
     /// It holds this site's transactions. A site that has only cleared up after another's crash must not
-    /// take the name from that.
+    /// take the name from that, and a conflict copy that is used as such stays one.
     pub claims: bool,
 }
 
@@ -67,11 +67,12 @@ impl FileSystem {
         let view = rows.tree();
         // A lock that this node has lost counts too, so that its holder's writes can be refused.
         let is_locked = |ino| view.is_locked(ino) || self.0.site.is_locked_here(ino);
-        if let Some((kind, database)) = view.database_of(&file.place).filter(|(_, it)| is_locked(it.ino)) {
-            let claims = kind != Companion::Index;
-            let is_sqlites =
-                self.0.files.get(database.ino).is_some_and(|it| it.is_database.load(Ordering::Relaxed));
-            let is_disposable = kind == Companion::Index && is_sqlites;
+        let Some(place) = view.shown_place(file) else { return Role::default() };
+        // SQLite locks a database before it touches a companion. Beside any other file, such a name is chance.
+        let is_sqlites = |ino| self.0.files.get(ino).is_some_and(|it| it.is_database.load(Ordering::Relaxed));
+        let is_in_use = |ino| is_locked(ino) && view.numbers_of(ino).into_iter().chain([ino]).any(is_sqlites);
+        if let Some((kind, database)) = view.database_of(&place).filter(|(_, it)| is_in_use(it.ino)) {
+            let (claims, is_disposable) = (kind != Companion::Index, kind == Companion::Index);
             return Role {
                 database: Some(database.ino),
                 companion: Some(kind),
@@ -80,17 +81,18 @@ impl FileSystem {
                 claims,
             };
         }
-        if !is_locked(file.ino) {
+        // What lies beside the name of a version that has been replaced is not its own.
+        if !is_in_use(file.ino) || view.stat(file.ino).is_err() {
             return Role::default();
         }
-        let [journal, wal] =
-            [Companion::Journal, Companion::Wal].map(|it| view.companion_of(&file.place, it));
+        let [journal, wal] = [Companion::Journal, Companion::Wal].map(|it| view.companion_of(&place, it));
         Role {
             database: journal.as_ref().or(wal.as_ref()).map(|_| file.ino),
             companion: None,
             is_disposable: false,
             stays_here: wal.is_some(),
-            claims: journal.iter().chain(&wal).any(|companion| companion.author == view.site()),
+            claims: place == file.place
+                && journal.iter().chain(&wal).any(|companion| companion.author == view.site()),
         }
     }
 

@@ -1,4 +1,6 @@
 //! The files that SQLite keeps beside a database, and which mean nothing apart from it.
+//!
+//! SQLite finds them by the name that it was given. So a conflict copy's are beside the name that it is shown under.
 
 use hawser_model::{Name, Place, Seen};
 
@@ -41,6 +43,18 @@ impl Companion {
 }
 
 impl View<'_> {
+    /// Where programs find `file`. `None` for a conflict copy that has gone.
+    pub fn shown_place(&self, file: &Item) -> Option<Place> {
+        let name = if file.is_copy { self.thing(file.ino).ok()?.name } else { file.place.name.clone() };
+        Some(Place { name, ..file.place })
+    }
+
+    /// Whether a log or journal that was written here lay beside `database` when its last lock ended, and still does.
+    pub fn was_left_with_log(&self, database: Ino) -> bool {
+        let kept = self.kept_files();
+        kept.contains(&database) || self.numbers_of(database).iter().any(|number| kept.contains(number))
+    }
+
     /// If `place` is a companion's: which one, and its database.
     pub fn database_of(&self, place: &Place) -> Option<(Companion, Item)> {
         let (kind, name) = Companion::of(&place.name)?;
@@ -61,8 +75,8 @@ impl View<'_> {
     /// If `file` is a write-ahead log or has one: the version of the database that this site last sent to the others.
     pub fn last_shared(&self, file: Ino) -> Option<Seen> {
         let file = self.stat(file).ok()?;
-        let database = self.database_of(&file.place).map_or(file, |(_, database)| database);
-        self.companion_of(&database.place, Companion::Wal)?;
+        let database = self.database_of(&self.shown_place(&file)?).map_or(file, |(_, database)| database);
+        self.companion_of(&self.shown_place(&database)?, Companion::Wal)?;
         let mut logged = self.readable_of(database.seen.object).into_iter().map(|(seen, _)| seen);
         logged.find(|seen| seen.version.origin.site == self.site())
     }

@@ -32,7 +32,7 @@ use crate::shown::backups::Birth;
 use crate::shown::face::Face;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
-use crate::{Branch, Companion, DraftId, Event, Fate, Ino, Item, Remains, Tree, View};
+use crate::{Branch, Companion, DraftId, Event, Fate, Ino, Remains, Tree, View};
 
 const LOCK_ROW: &[u8] = b"l";
 const LEFT_ROW: &[u8] = b"d";
@@ -448,7 +448,8 @@ impl View<'_> {
     }
 
     fn has_companion_to_clear_up(&self, database: Ino) -> bool {
-        self.stat(database).is_ok_and(|Item { place, .. }| self.is_log_left_beside(&place))
+        let place = self.stat(database).ok().and_then(|it| self.shown_place(&it));
+        place.is_some_and(|place| self.is_log_left_beside(&place))
     }
 
     fn is_log_left_beside(&self, place: &Place) -> bool {
