@@ -17,6 +17,7 @@ use crate::locks::lost::Program;
 use crate::open::closing::DESCRIPTORS_KNOWN_WITHIN;
 use crate::open::file::OpenFile;
 use crate::samba::REAL_NAME_XATTR;
+use crate::samba::streams::is_of_stream;
 use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Result};
 
 /// Reads as `tentative` or `committed`. It is not listed, so copies do not carry it.
@@ -241,6 +242,9 @@ impl FileSystem {
         match (called, self.0.files.get(ino)) {
             (Ok(_), Some(file)) => file.state.lock().await.observe(site, &site.view()),
             (Ok(_), None) => {}
+            (Err(CallError::NotFound), _) if changes.iter().any(is_of_stream) => {
+                return self.change_stream_of_replaced(by, ino, changes).await;
+            }
             // It has no name any more, so only its handles can tell, until a save brings it back.
             (Err(CallError::NotFound), Some(file)) => file.state.lock().await.change_unshown(changes, atime),
             // As on a local disk, the call counts as made just before the file went.
@@ -258,7 +262,7 @@ impl FileSystem {
     }
 
     /// What has replaced an inode that was looked up, if the kernel's check of a caller's rights holds for that too.
-    fn next_version_with_same_access(&self, ino: Ino) -> Result<Ino> {
+    pub(crate) fn next_version_with_same_access(&self, ino: Ino) -> Result<Ino> {
         let rows = self.0.site.view();
         let ((old, _), (at, _)) = (self.item(&rows, ino)?, self.reached_by(&rows, ino).ok_or(Errno::STALE)?);
         let new = rows.lookup(at.dir, &at.name).map_err(Cause::errno)?;
@@ -335,6 +339,7 @@ impl FileSystem {
         if is_acl(&name) {
             return self.set_acl(caller, ino, name, value, false).await;
         }
+        let _claim = self.claim_for_stream(caller, ino, &name).await?;
         let Some(must_exist) = must_exist else {
             return self.change_attrs(caller, ino, vec![AttrChange::Xattr { name, value }], None).await;
         };

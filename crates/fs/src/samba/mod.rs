@@ -4,6 +4,7 @@
 
 pub(crate) mod long_names;
 pub(crate) mod stand_ins;
+pub(crate) mod streams;
 
 use std::collections::{HashMap, HashSet};
 use std::time::Instant;
@@ -81,7 +82,7 @@ impl Documents {
     }
 }
 
-fn is_among(name: Address, names: &[Address]) -> bool {
+pub(crate) fn is_among(name: Address, names: &[Address]) -> bool {
     names.iter().flat_map(|other| other.keys()).any(|key| name.keys().any(|it| it == key))
 }
 

@@ -1,0 +1,54 @@
+//! Alternate streams, which Samba keeps in extended attributes. A write to one is a save, so it reaches a file or fails.
+
+use hawser_model::AttrChange;
+use hawser_tree::Ino;
+
+use crate::locks::claims::{Claim, Use};
+use crate::locks::lost::Program;
+use crate::{Caller, FileSystem, Result};
+
+const PREFIX: &[u8] = b"user.DosStream.";
+
+pub(crate) fn is_of_stream(change: &AttrChange) -> bool {
+    matches!(change, AttrChange::Xattr { name, .. } if name.starts_with(PREFIX))
+}
+
+impl FileSystem {
+    /// Call it before the extended attribute `name` changes. Samba does not open a stream's file for writing.
+    pub(crate) async fn claim_for_stream(
+        &self,
+        caller: Caller,
+        file: Ino,
+        name: &[u8],
+    ) -> Result<Option<Claim>> {
+        if !name.starts_with(PREFIX) || !self.is_samba(caller) {
+            return Ok(None);
+        }
+        self.claim(file, Use::SambaRemove, caller.into()).await.map(Some)
+    }
+
+    /// Gives what is written to a stream of the version `old` to the one that has replaced it.
+    /// A removal is for the old version alone, whose stream is all that the client has seen.
+    pub(crate) async fn change_stream_of_replaced(
+        &self,
+        by: Program,
+        old: Ino,
+        changes: Vec<AttrChange>,
+    ) -> Result<()> {
+        if changes.iter().any(|change| matches!(change, AttrChange::Xattr { value: Some(_), .. })) {
+            let next = self.next_version_with_same_access(old)?;
+            Box::pin(self.set_attrs(by, next, changes.clone(), None)).await?;
+        }
+        // Samba reads the stream back for each further write.
+        let rows = self.0.site.view();
+        if let Some(file) = self.0.files.get(old) {
+            file.state.lock().await.change_unshown(changes, None);
+        } else if let (Ok((mut item, _)), Some((at, _))) =
+            (self.item(&rows, old), self.reached_by(&rows, old))
+        {
+            item.attrs.apply_all(&changes);
+            self.remember(rows.position(), &item, at);
+        }
+        Ok(())
+    }
+}
