@@ -60,7 +60,9 @@ impl FileSystem {
         if !site.has_room_for(&lock, false).await {
             return Err(Errno::NOLCK);
         }
-        if !wait && self.is_database_busy(&handle, &lock).await {
+        if !wait
+            && (self.would_intrude(&handle, &request).await || self.is_database_busy(&handle, &lock).await)
+        {
             return Err(Errno::AGAIN);
         }
         // Each transaction begins with a lock on the index, and must not go by one that others have left behind.
@@ -98,6 +100,9 @@ impl FileSystem {
             }
         }
         handle.note_lock(&lock, true);
+        if is_first {
+            self.note_if_outdated(&handle, &request);
+        }
         handle.closed_since_lock.store(false, Ordering::Relaxed);
         // Again, since another thread of the process may have closed a descriptor meanwhile.
         file.lock_owners.lock().insert(owner, handle.id);
@@ -198,6 +203,7 @@ impl FileSystem {
             self.discard_all_unlocked_writes().await;
         }
         if family == Family::Posix {
+            self.keep_locked_for_index(handle, owner, &range).await;
             self.leave_index(&handle.file, owner, &range).await;
         }
         self.0.site.unlock(handle.file.ino, family, owner, range).await;

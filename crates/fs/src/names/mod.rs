@@ -240,6 +240,7 @@ impl FileSystem {
         }
         let _claim = self.claim_for_removal(caller, &at).await?;
         self.admit_rewrite_at(caller, &at).await?;
+        self.check_removal_by_connection(caller, &at)?;
         self.complete_database(dir, &at.name).await?;
         if is_lock_name(&at.name) {
             self.remove_copies_of_lock(caller.uid, &at).await;

@@ -156,6 +156,11 @@ impl Handle {
         self.access.read && self.access.write && self.of_samba().is_none()
     }
 
+    /// The name that it was opened by, unless its process is hidden.
+    pub fn name(&self) -> Option<Address> {
+        self.document.map(|(_, name)| name)
+    }
+
     pub fn of_samba(&self) -> Option<(Process, Address)> {
         self.document.filter(|(process, _)| process.is_samba())
     }

@@ -105,6 +105,7 @@ impl FileSystem {
             state.database = self.role_of(&state.item).database.or(state.database);
         }
         self.check_locks_of(handle.writer(), None)?;
+        self.check_write_by_connection(handle, &state.item)?;
         // It may have read writes that were then thrown away, and would be patching bytes that are not there.
         match edit {
             Edit::Truncate(0) => handle.discards.store(state.discards, Ordering::Relaxed),

@@ -15,6 +15,7 @@ use hawser_tree::Ino;
 use tokio::time::timeout_at;
 
 use crate::FileSystem;
+use crate::editors::Address;
 use crate::open::handles::Handle;
 
 /// A read lock on this byte begins every transaction.
@@ -40,6 +41,8 @@ const MAKE_UP_PER_ASK: Duration = Duration::from_secs(2);
 /// One connection's refusals in a row.
 #[derive(Default)]
 pub(crate) struct Backoff {
+    /// The name whose log it must keep away from, if it was [outdated](super::outdated) at its last lock.
+    pub(super) lost_name: Option<Address>,
     refusals: usize,
     to_cut_short: u8,
     answered_at: Option<Instant>,
@@ -52,6 +55,10 @@ pub(crate) struct Backoff {
 }
 
 impl Backoff {
+    fn end(&mut self) {
+        *self = Self { lost_name: self.lost_name, ..Self::default() };
+    }
+
     /// The connection has had the last answer of a try.
     pub fn note_answer(&mut self, now: Instant) {
         self.answered_at = Some(now);
@@ -76,7 +83,7 @@ impl Backoff {
     /// A try begins.
     fn may_cut_short(&mut self, now: Instant) -> bool {
         if self.answered_at.is_none_or(|at| at + SAME_WAIT_WITHIN < now) {
-            *self = Self::default();
+            self.end();
         }
         self.to_cut_short.checked_sub(1).inspect(|left| self.to_cut_short = *left).is_some()
     }
@@ -114,7 +121,7 @@ impl Handle {
     /// Call it with the outcome of each lock.
     pub(crate) fn note_lock(&self, lock: &Lock, is_granted: bool) {
         match (lock.family, &lock.range) == (Family::Posix, &RESERVED_BYTE) {
-            true if is_granted => *self.backoff.lock() = Backoff::default(),
+            true if is_granted => self.backoff.lock().end(),
             true => self.backoff.lock().note_refusal(),
             false => {}
         }

@@ -6,13 +6,15 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_site::Family;
+use hawser_site::{Family, Lock, Mode};
 use hawser_tree::{Companion, Ino};
 use parking_lot::Mutex;
 
+use super::SHARED_BYTES;
 use crate::open::file::{OpenFile, State};
 use crate::open::handles::Handle;
 use crate::open::page_copies::TwinsOf;
@@ -28,6 +30,9 @@ const FIRST_LOCK_BYTE: u64 = 120;
 /// then takes the index can need seconds more.
 const GIVE_WAY_FOR: Duration = Duration::from_secs(4);
 
+/// The owner of the node's own lock on a database whose index is in use. No handle has this number.
+const FOR_INDEX: u64 = u64::MAX;
+
 /// For each user on a node. That is enough for logs of over 100 GB.
 const USER_BYTES: u64 = 256 << 20;
 
@@ -39,6 +44,8 @@ pub(crate) struct Index {
     bytes: Vec<u8>,
     /// The owners of the locks on [`IN_USE_BYTE`].
     users: HashSet<u64>,
+    /// The database, if the node has locked it in their stead.
+    keeps: Option<Ino>,
     memory: IndexMemory,
     /// Whose memory it counts as.
     uid: u32,
@@ -125,7 +132,7 @@ impl FileSystem {
             self.replace_index(
                 &handle.file,
                 &mut state,
-                Some(Index { bytes, users, memory, uid: handle.uid }),
+                Some(Index { bytes, users, keeps: None, memory, uid: handle.uid }),
             );
             state.database = Some(database);
         }
@@ -139,7 +146,38 @@ impl FileSystem {
             && index.users.remove(&owner)
             && index.users.is_empty()
         {
+            let kept = index.keeps;
             self.replace_index(file, &mut state, None);
+            if let Some(database) = kept {
+                self.0.site.unlock(database, Family::Mapping, FOR_INDEX, 0..=0).await;
+            }
+        }
+    }
+
+    /// Call it before `owner` unlocks `range`. Closing any descriptor of a database, as a program does that copies it, ends
+    /// SQLite's lock behind its back. It goes on with its log, so the node keeps the database locked until the index is left.
+    pub(crate) async fn keep_locked_for_index(
+        &self,
+        database: &Handle,
+        owner: u64,
+        range: &RangeInclusive<u64>,
+    ) {
+        let (site, file) = (&self.0.site, database.file.ino);
+        let find_index = || {
+            let rows = site.view();
+            let place = rows.tree().shown_place(&rows.stat(file).ok()?)?;
+            self.0.files.get(rows.tree().companion_of(&place, Companion::Index)?.ino)
+        };
+        let ends_lock =
+            database.file.is_database.load(Ordering::Relaxed) && range.contains(SHARED_BYTES.start());
+        let Some(index) = ends_lock.then(find_index).flatten() else { return };
+        let mut state = index.state.lock().await;
+        if let Some(index) = state.index.as_mut().filter(|it| it.users.contains(&owner) && it.keeps.is_none())
+        {
+            index.keeps = Some(file);
+            let (family, owner, mode, pid) = (Family::Mapping, FOR_INDEX, Mode::Shared, database.opener().id);
+            site.lock(Lock { file, place: None, family, owner, pid, uid: database.uid, range: 0..=0, mode })
+                .await;
         }
     }
 

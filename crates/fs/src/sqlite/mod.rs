@@ -10,6 +10,7 @@ mod backoff;
 mod closing;
 mod index;
 mod journal;
+mod outdated;
 mod pages;
 mod wal;
 
@@ -106,6 +107,7 @@ impl FileSystem {
 
     /// A program that has lost its lock may not finish a query, whose later pages could be another transaction's.
     pub(crate) fn check_lock_for_reading(&self, handle: &Handle, file: &Item) -> Result<()> {
+        self.check_read_by_connection(handle, file)?;
         let database = match handle.locks_database.load(Ordering::Relaxed) {
             true => Some(handle.file.ino),
             false => Companion::of(&file.place.name).and_then(|_| self.role_of(file).database),
