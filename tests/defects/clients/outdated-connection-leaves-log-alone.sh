@@ -20,9 +20,9 @@ for name in idle fresh; do
     program $name
     must does $name "import sqlite3
 def connect(name): return sqlite3.connect(f'$B/{name}.db', isolation_level=None, timeout=1)
-def attempt(db, statement):
+def attempt(db, statement, refusal=sqlite3.OperationalError):
     try: return db.execute(statement).fetchall()
-    except sqlite3.OperationalError: return None
+    except refusal: return None
 ADD, NAMES = \"insert into part values('fresh', '')\", 'select name from part'"
 done
 must does idle "old = {name: connect(name) for name in '${logged[*]} ${journalled[*]}'.split()}"
@@ -45,7 +45,7 @@ done
 does idle "for name, db in old.items():
     assert attempt(db, NAMES) in (None, [('keel',)]), name
     assert attempt(db, \"insert into part values('idle', '')\") is None, name
-    attempt(db, 'pragma wal_checkpoint(truncate)'); db.close()" || shows "an old connection has used the new version's log"
+    attempt(db, 'pragma wal_checkpoint(truncate)', sqlite3.DatabaseError); db.close()" || shows "an old connection has used the new version's log"
 does idle "pooled.execute(ADD); pooled.close()" || shows "an old connection has broken another of its program"
 must does fresh "[db.close() for db in new]"
 

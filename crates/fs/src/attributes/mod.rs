@@ -241,6 +241,7 @@ impl FileSystem {
             self.call_for(by, Call::SetAttrs { ino: shown_as, changes: changes.clone(), atime }).await?;
         match (called, self.0.files.get(ino)) {
             (Ok(_), Some(file)) => file.state.lock().await.observe(site, &site.view()),
+            (Ok(Some(item)), None) if changes.iter().any(is_of_stream) => self.remember_streams(&item),
             (Ok(_), None) => {}
             (Err(CallError::NotFound), _) if changes.iter().any(is_of_stream) => {
                 return self.change_stream_of_replaced(by, ino, changes).await;

@@ -23,7 +23,11 @@ impl Adapter {
         if name == HERALDS_XATTR.as_bytes() && self.cache.notices.is_herald(req.pid()) {
             return answer_xattr(&[], room, reply);
         }
-        let work = async move { fs.xattr(ino(id), &name).await };
+        let caller = caller(req);
+        let work = async move {
+            fs.note_if_samba_opens(caller, &name).await;
+            fs.xattr(ino(id), &name).await
+        };
         self.run(req, Query, work, reply, move |reply, value| answer_xattr(&value, room, reply))
     }
 

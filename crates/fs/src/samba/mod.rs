@@ -16,6 +16,7 @@ use crate::callers::inquiry::Inquiry;
 use crate::callers::process::{Process, is_over};
 use crate::editors::{Address, Moved};
 use crate::error::Cause;
+use crate::locks::claims::Use;
 use crate::names::respelling::spelling;
 use crate::open::closing::DESCRIPTORS_KNOWN_WITHIN;
 use crate::open::handles::Handle;
@@ -27,6 +28,8 @@ use crate::{Caller, Errno, FileSystem, HandleId, Metadata, Result};
 /// where it would otherwise read the whole directory for another spelling.
 pub(crate) const REAL_NAME_XATTR: &[u8] = b"glusterfs.get_real_filename:";
 
+const DOS_ATTRIBUTES_XATTR: &[u8] = b"user.DOSATTRIB";
+
 /// For how many files it is known when a client last examined them.
 const EXAMINED_FILES: usize = 1 << 14;
 
@@ -36,7 +39,7 @@ pub(crate) struct Documents {
     open: HashMap<Process, HashMap<HandleId, ([Address; 2], Ino)>>,
     /// When it last asked for each file's attributes.
     examined: Recent<(Process, Ino), Instant>,
-    /// All that have examined any file, as Samba does whenever it opens one.
+    /// All that may have anything open.
     clients: HashSet<Process>,
 }
 
@@ -45,8 +48,7 @@ impl Documents {
         Self { open: HashMap::new(), examined: Recent::new(EXAMINED_FILES), clients: HashSet::new() }
     }
 
-    fn note_examined(&mut self, client: Process, file: Ino) {
-        self.examined.insert((client, file), Instant::now());
+    fn note_client(&mut self, client: Process) {
         if self.clients.insert(client) {
             self.clients.retain(|client| client.may_be_running());
         }
@@ -103,8 +105,18 @@ impl FileSystem {
         let process = (may_matter && metadata.kind != Kind::Directory)
             .then(|| self.0.threads.process_of(caller.thread));
         let Some(client) = process.flatten().filter(|it| it.is_samba()) else { return metadata };
-        self.0.documents.lock().note_examined(client, metadata.ino);
+        self.0.documents.lock().examined.insert((client, metadata.ino), Instant::now());
         Metadata { linked: metadata.linked || is_replaced(), ..metadata }
+    }
+
+    /// Call it before an extended attribute is read. Samba reads the DOS attributes at each open, and that may be all
+    /// that the node hears of one. From then on other nodes must ask this one, and it must look at that client's descriptors.
+    pub(crate) async fn note_if_samba_opens(&self, caller: Caller, xattr: &[u8]) {
+        let process = (xattr == DOS_ATTRIBUTES_XATTR).then(|| self.0.threads.process_of(caller.thread));
+        if let Some(client) = process.flatten().filter(|it| it.is_samba()) {
+            self.0.documents.lock().note_client(client);
+            self.announce_if_samba(Use::SambaRead).await;
+        }
     }
 
     /// How `name` is spelt in `dir`. In a fleet that minds case, Samba has to search for itself.

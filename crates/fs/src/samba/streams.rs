@@ -1,7 +1,7 @@
 //! Alternate streams, which Samba keeps in extended attributes. A write to one is a save, so it reaches a file or fails.
 
 use hawser_model::AttrChange;
-use hawser_tree::Ino;
+use hawser_tree::{Ino, Item};
 
 use crate::locks::claims::{Claim, Use};
 use crate::locks::lost::Program;
@@ -39,16 +39,20 @@ impl FileSystem {
             let next = self.next_version_with_same_access(old)?;
             Box::pin(self.set_attrs(by, next, changes.clone(), None)).await?;
         }
-        // Samba reads the stream back for each further write.
-        let rows = self.0.site.view();
         if let Some(file) = self.0.files.get(old) {
             file.state.lock().await.change_unshown(changes, None);
-        } else if let (Ok((mut item, _)), Some((at, _))) =
-            (self.item(&rows, old), self.reached_by(&rows, old))
-        {
+        } else if let Ok((mut item, _)) = self.item(&self.0.site.view(), old) {
             item.attrs.apply_all(&changes);
-            self.remember(rows.position(), &item, at);
+            self.remember_streams(&item);
         }
         Ok(())
+    }
+
+    /// Samba reads a stream back for each further write, by when its `file` may have been replaced.
+    pub(crate) fn remember_streams(&self, file: &Item) {
+        let rows = self.0.site.view();
+        if let Some((at, _)) = self.reached_by(&rows, file.ino) {
+            self.remember(rows.position(), file, at);
+        }
     }
 }
