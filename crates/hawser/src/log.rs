@@ -19,11 +19,13 @@ use crate::escape::plain;
 const WARNINGS_A_MINUTE: u32 = 20;
 
 pub(crate) fn start(filter: &str, format: LogFormat) -> Result<()> {
+    let is_meant =
+        |part: &str| part.contains('=') || part.starts_with("hawser") || part.parse::<LevelFilter>().is_ok();
     // A bare level means Hawser's own messages. The Raft library reports each missed heartbeat as an error.
     let filter = match filter.parse::<LevelFilter>() {
         Ok(level) => format!("warn,openraft=off,fuser=error,hawser={level}"),
         // Any other word would name a module, and silence the rest.
-        Err(_) if !filter.contains('=') && !filter.starts_with("hawser") => {
+        Err(_) if !filter.split_terminator(',').all(is_meant) => {
             let levels = "error, warn, info, debug or trace";
             return Err(
                 BadUsage(format!("`{filter}` is no log level: give {levels}, or MODULE=LEVEL")).into()
