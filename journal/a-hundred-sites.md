@@ -88,7 +88,7 @@ The simulator shows that with four sites: one saves, each previews to the next, 
 The log's tree makes such chains. That the first adoptions here came about so is inferred. Our first guess, the rule that keeps a deleted file, was wrong.
 
 In 44ceac97, which is in the history as 6e6567eb, a site among more than 24 adopts only what has seemed lost for two minutes while it was not far behind.
-With seed 77104, 23 grafts at each of two offices seemed lost for a minute, and none was adopted. With 77103 none seemed so. [The known issues](../docs/known-issues.md) say what is still open.
+With seed 77104, 23 grafts at each of two offices seemed lost for a minute, and none was adopted. With 77103 none seemed so. [The known issues](../README.md#known-issues) say what is still open.
 Waiting only makes the mistake rarer. A cure would have the source answer "still to come" for as long as it waits itself, without two sites waiting on each other's word.
 
 ## At rest
