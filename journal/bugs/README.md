@@ -1,14 +1,15 @@
 # Bugs
 
-One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../docs/known-issues.md).
+One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (11)
+## Tried, and still open (12)
 
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [first-save-through-duplicate-loses-its-name](first-save-through-duplicate-loses-its-name.md): After a crash, a program's first save through a duplicate is a copy, and the older version has the name
 - [hidden-append-by-flag-is-misplaced](hidden-append-by-flag-is-misplaced.md): A node that cannot look at a program puts its appends by `RWF_APPEND` in conflict copies
 - [idle-emptier-holds-back-anothers-save](idle-emptier-holds-back-anothers-save.md): An idle program that has emptied a file holds back another's whole save
 - [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md): A writer cannot be killed while a living program's mapping of its file waits for a silent node
+- [log-opened-otherwise-stays-at-its-site](log-opened-otherwise-stays-at-its-site.md): A log that was opened with O_TRUNC, or got O_APPEND later, stayed at its site
 - [open-appender-repeats-its-lines](open-appender-repeats-its-lines.md): A program that keeps a log open can leave its lines in both sides of a conflict
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that is paused shows an old version
 - [programs-directory-lock-holds-on-one-node](programs-directory-lock-holds-on-one-node.md): Two nodes can hold the lock on a directory that no shell has opened
@@ -16,15 +17,65 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (5)
+## Open, and not reached (55)
 
-- [moved-directory-shows-twice](moved-directory-shows-twice.md): A directory that two sites had moved also stayed, empty, where it had been
+- [absent-vessels-edit-hides-offices-moves](absent-vessels-edit-hides-offices-moves.md): A vessel that leaves before its bytes have arrived hides the offices' moves and deletes of those files
+- [backup-outside-tree-passes-for-reading](backup-outside-tree-passes-for-reading.md): An editor that first copies the file to a backup outside the tree, as LibreOffice does, saves over another site's version with no copy
+- [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
+- [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
+- [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
+- [crash-undoes-confirmed-delete](crash-undoes-confirmed-delete.md): A crash undoes a delete if the name was made again within 2 s
+- [damage-beyond-a-thousand-files-blocks-waits](damage-beyond-a-thousand-files-blocks-waits.md): With over 1,000 damaged files that were never sent, `wait` does not return
+- [damaged-node-on-full-disk-never-returns](damaged-node-on-full-disk-never-returns.md): A node with damaged metadata and a nearly full disk never catches up
+- [deleting-old-revision-revives-its-folder](deleting-old-revision-revives-its-folder.md): Deleting an old revision while the new one is on its way brings its folder back
+- [disk-without-inodes-raises-no-alarm](disk-without-inodes-raises-no-alarm.md): A disk that has no inodes left raises no alarm
+- [failed-disk-passes-for-healthy](failed-disk-passes-for-healthy.md): A lone node whose disk has failed passes `/health` and `/ready`
+- [fetch-passes-over-old-revision](fetch-passes-over-old-revision.md): `fetch` of an old revision succeeds without fetching the new one
+- [first-slow-save-breaks-off-and-name-stays-empty](first-slow-save-breaks-off-and-name-stays-empty.md): A save that breaks off between its renames leaves another site's edit under the backup's name
+- [git-gc-takes-vessels-own-commits](git-gc-takes-vessels-own-commits.md): After `git gc` ashore, a vessel's repository has no commits until the pack has arrived
+- [glance-passes-for-reading](glance-passes-for-reading.md): An editor that has read one byte of another site's version saves over it with no copy
+- [large-photograph-takes-twice-the-memory](large-photograph-takes-twice-the-memory.md): Making the patch for one large picture can take 400 MB
+- [locked-version-becomes-tentative-again](locked-version-becomes-tentative-again.md): A committed version can be called tentative again
+- [lossy-link-is-closed-for-too-many-gaps](lossy-link-is-closed-for-too-many-gaps.md): A fast link that loses a fifth of its packets is closed again and again
+- [mapping-undoes-time-that-was-set](mapping-undoes-time-that-was-set.md): A time that is set while a file is mapped for writing is lost
+- [missing-fork-leaves-no-version](missing-fork-leaves-no-version.md): If a vessel settles a conflict and is lost before its bytes arrive, no version of the file is shown
+- [moving-forgotten-copy-moves-the-drawing](moving-forgotten-copy-moves-the-drawing.md): If a restored site renames a conflict copy that the fleet has forgotten, the original moves
+- [nfs-listing-of-busy-folder-fails](nfs-listing-of-busy-folder-fails.md): Through NFS, listing a folder fails if a file in it is deleted meanwhile
+- [nfs-save-blocks-restore](nfs-save-blocks-restore.md): A file that a workstation has saved through NFS cannot be restored while Ganesha keeps it open
+- [nfs-saves-count-as-roots](nfs-saves-count-as-roots.md): Saves through NFS count as root's, so `restore --by USER` undoes nothing and succeeds
+- [old-conflict-copy-jumps-into-the-name](old-conflict-copy-jumps-into-the-name.md): An old conflict copy can show under the file's name while a newer version is on its way
+- [old-handle-revives-file-in-closed-directory](old-handle-revives-file-in-closed-directory.md): A save through an old descriptor brings a deleted file back into a directory that has been closed
+- [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
+- [open-file-moves-past-quota](open-file-moves-past-quota.md): A file that is renamed before its close gets past a folder's quota
+- [other-spelling-changes-working-directory](other-spelling-changes-working-directory.md): Where case is ignored, another user's spelling changes what `getcwd` says, and git then sees no changes
+- [quarantine-merges-two-projects](quarantine-merges-two-projects.md): Two closed projects' folders of one name merge in `Quarantine/`
+- [refused-seed-leaves-a-member-behind](refused-seed-leaves-a-member-behind.md): A join from a damaged seed is refused, but leaves a member that has no node
+- [replaced-file-leaves-directory-its-old-date](replaced-file-leaves-directory-its-old-date.md): At other sites, a directory whose date was once set keeps it when a file in it is replaced
+- [restore-leaves-out-file-just-moved-in](restore-leaves-out-file-just-moved-in.md): `restore` of a folder leaves out, in silence, a file that was moved in just before its delete
+- [restore-passes-over-short-lived-file](restore-passes-over-short-lived-file.md): A file that lived for under 2 s is not in the history, and `restore` brings back the one before it
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
+- [samba-does-not-find-other-unicode-form](samba-does-not-find-other-unicode-form.md): A search through Samba misses a name in another Unicode form
+- [samba-save-is-refused-only-at-close](samba-save-is-refused-only-at-close.md): If a site's other nodes are full, Samba refuses a save only at its close, which Windows programs never hear of
+- [same-mode-again-splits-groups-folder](same-mode-again-splits-groups-folder.md): Giving a group's merged folder the mode that it has already splits it in two
+- [save-under-absent-vessels-version-never-commits](save-under-absent-vessels-version-never-commits.md): A save stays tentative, and `wait` hangs, while only an absent vessel has the bytes of the next version
+- [saves-to-open-log-never-reach-history](saves-to-open-log-never-reach-history.md): Lines saved to a file that a job holds open never reach the history, so a delete loses them
+- [setfacl-undoes-another-sites-chmod](setfacl-undoes-another-sites-chmod.md): `setfacl` at one site undoes another site's `chmod`, and opens the folder
+- [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
+- [stale-editor-of-large-directory-leaves-no-copy](stale-editor-of-large-directory-leaves-no-copy.md): Replacing a directory leaves copies of only 1,024 unread files
+- [status-committed-beside-silent-node](status-committed-beside-silent-node.md): `status` says `committed` of a file that has unsaved writes on a silent node
+- [status-committed-for-unsent-rights](status-committed-for-unsent-rights.md): `status` says `committed` of a file whose new rights have not left the site
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
+- [tried-backup-takes-live-nodes-locks](tried-backup-takes-live-nodes-locks.md): A copy of a node's disk that is started beside the live site passes for that node, and takes its locks
+- [unmounted-node-passes-for-ready](unmounted-node-passes-for-ready.md): A node that has been unmounted lazily passes `/ready`
+- [verify-hangs-when-bucket-goes-down](verify-hangs-when-bucket-goes-down.md): `verify` hangs if it is the first to meet a bucket's outage
+- [verify-passes-damaged-metadata](verify-passes-damaged-metadata.md): `verify` passes damage to the metadata's list of tables
+- [verify-passes-deleted-packs](verify-passes-deleted-packs.md): `verify` passes packs that have been deleted under a running node
+- [verify-passes-node-that-cannot-start](verify-passes-node-that-cannot-start.md): `verify` passes a damaged `identity`, without which the node cannot start
+- [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (515)
+## Fixed (634)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -32,14 +83,19 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [adopted-preview-lacks-its-backup](adopted-preview-lacks-its-backup.md): A preview that was adopted lacked the backup which its site had made
 - [adoption-hides-file-that-became-a-backup](adoption-hides-file-that-became-a-backup.md): A site that adopted a state showed a file nowhere until its backup had landed
 - [another-users-move-makes-backup-another-file](another-users-move-makes-backup-another-file.md): Another user's move made a fresh backup another file
+- [append-gives-half-a-rewrite-the-name](append-gives-half-a-rewrite-the-name.md): Another node's append gave half a rewrite the name
 - [append-hides-unseen-version](append-hides-unseen-version.md): An append hid that a program had not seen another site's version
+- [append-takes-name-from-rewritten-file](append-takes-name-from-rewritten-file.md): An append put a corrected file aside
 - [appends-overwritten](appends-overwritten.md): Appends through `RWF_APPEND` overwrote each other across nodes
 - [appends-torn](appends-torn.md): One long append was cut in two by another node's
 - [asynchronous-append-is-scrambled](asynchronous-append-is-scrambled.md): A long append through `io_uring` landed in the wrong order
 - [attributes-wedge-node](attributes-wedge-node.md): Extended attributes spent a full disk's reserve, and the node stopped
 - [backup-from-before-a-restore-splits-site](backup-from-before-a-restore-splits-site.md): A node's backup from before a restore kept its own tree
+- [backup-gives-half-a-rewrite-the-name](backup-gives-half-a-rewrite-the-name.md): A backup gave back half a rewrite in place of the saved file
+- [backup-leaves-out-damaged-history-in-silence](backup-leaves-out-damaged-history-in-silence.md): A backup left out a damaged deleted file without a word
 - [backup-of-edited-version-hides-file](backup-of-edited-version-hides-file.md): A file was out of sight when a later version became a backup, and was also saved over
 - [backup-of-running-node-commits-missing-bytes](backup-of-running-node-commits-missing-bytes.md): A backup that was copied from a running node called files committed that had no bytes
+- [backup-restore-stops-at-lost-and-found](backup-restore-stops-at-lost-and-found.md): A restore onto a new file system stopped at `lost+found`
 - [backup-restored-in-place-commits-missing-bytes](backup-restored-in-place-commits-missing-bytes.md): A backup of a running node that is restored in place calls files committed that have no bytes
 - [bad-sector-stops-node](bad-sector-stops-node.md): One sector of a pack that could not be read kept a node from starting
 - [blank-sector-passes-for-torn-write](blank-sector-passes-for-torn-write.md): A lone node took a blank sector at the end of its log for a write that was cut short
@@ -59,10 +115,12 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [bundle-out-of-order-fails-silently](bundle-out-of-order-fails-silently.md): Disks that were applied out of order left a file out, with success
 - [bundle-resumed-lacks-changed-files](bundle-resumed-lacks-changed-files.md): A resumed export had a changed file's entry without its bytes
 - [bundle-since-leaves-out-incoming-files](bundle-since-leaves-out-incoming-files.md): `--since` with the number from `status` left out the very files that the site lacked
+- [bundle-since-leaves-out-missing-version](bundle-since-leaves-out-missing-version.md): A bundle made with `--since` did not bring a missing version
 - [bundle-with-pipe-blocks-all-bundles](bundle-with-pipe-blocks-all-bundles.md): A named pipe on a bundle's disk blocked all bundles until a restart
 - [busy-backup-brings-deleted-file-back](busy-backup-brings-deleted-file-back.md): Restoring a backup that was taken just after a change makes that change again
 - [busy-backup-copies-open-database](busy-backup-copies-open-database.md): A database that was open in a backup got a conflict copy with the same bytes
 - [busy-backup-recovers-forgotten-file](busy-backup-recovers-forgotten-file.md): Restoring a backup that was taken just after a save puts a forgotten file in `Recovered/`
+- [busy-file-hides-its-old-versions](busy-file-hides-its-old-versions.md): A version cannot be restored after 10,000 later saves
 - [busy-node-sends-old-version](busy-node-sends-old-version.md): `sendfile` can miss another node's save while its own node keeps saving that file
 - [busy-node-strands-program-in-moved-directory](busy-node-strands-program-in-moved-directory.md): A program got `ESTALE` for good if its directory was moved out of a busy parent
 - [bystander-saves-truncation](bystander-saves-truncation.md): Another program's close published a truncation as an empty file
@@ -88,11 +146,14 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [compressible-attributes-wedge-node](compressible-attributes-wedge-node.md): Deleting files whose large attributes compress well stopped a full node
 - [conflict-saves-abort-site](conflict-saves-abort-site.md): Three ordinary saves crashed every node of a site, for good
 - [conflicts-misses-other-spelling](conflicts-misses-other-spelling.md): `conflicts` and `resolve` missed a path that was spelt in another case
+- [console-calls-backlog-nothing](console-calls-backlog-nothing.md): The console said "nothing" of files that were on their way
 - [console-key-to-local-user](console-key-to-local-user.md): A local user could take the console's key
+- [console-page-goes-stale-or-leads-nowhere](console-page-goes-stale-or-leads-nowhere.md): A page stopped changing, and a badge or a refusal did not lead to its file
 - [copy-of-a-copy-has-no-record](copy-of-a-copy-has-no-record.md): A file had a conflict copy's name, and no conflict listed it
 - [copying-to-a-backup-passes-for-reading](copying-to-a-backup-passes-for-reading.md): An editor that copies the file to a backup overwrites an unseen version without a trace
 - [crash-after-delete-and-create-leaves-no-file](crash-after-delete-and-create-leaves-no-file.md): A crash in a save by delete and create leaves no file
 - [crash-copies-log-into-conflict-copy](crash-copies-log-into-conflict-copy.md): After a crash, a database's log was copied into its conflict copy
+- [crash-in-rewrite-drops-confirmed-attribute](crash-in-rewrite-drops-confirmed-attribute.md): A crash during a rewrite dropped an extended attribute that had been confirmed
 - [crash-swaps-file-and-copy](crash-swaps-file-and-copy.md): After a crash in a stale editor's save, a file and its copy change places
 - [cut-off-node-copies-to-old-end](cut-off-node-copies-to-old-end.md): On a node that was cut off, one `copy_file_range` stopped at the file's old end
 - [cut-off-node-maps-old-version](cut-off-node-maps-old-version.md): A mapping on a running node that had no lease showed an old version
@@ -103,12 +164,17 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [damaged-save-at-primary-blocks-waits](damaged-save-at-primary-blocks-waits.md): A save that is partly damaged at the primary holds up other sites' waits
 - [damaged-unapplied-entry-stops-lone-node](damaged-unapplied-entry-stops-lone-node.md): A bad bit in a recent log entry stops a lone node after a power cut
 - [database-regains-its-name-without-its-log](database-regains-its-name-without-its-log.md): A database got its name back without its log, and lost its commits
+- [dead-newcomer-makes-node-erase-its-metadata](dead-newcomer-makes-node-erase-its-metadata.md): A node erases its damaged metadata though no other node has any
 - [deep-tree-stalls-site](deep-tree-stalls-site.md): One user's deep tree stalled everybody's saves
+- [deferred-chmod-undoes-later-one](deferred-chmod-undoes-later-one.md): A new file's chmod undid a later one from another node
+- [delete-before-crash-is-dated-at-restart](delete-before-crash-is-dated-at-restart.md): A delete just before a crash is dated at the restart
 - [delete-joins-first-save](delete-joins-first-save.md): A delete joined the first save under a name, so `restore` brought back an older file
+- [deleted-file-with-incoming-version-has-no-history](deleted-file-with-incoming-version-has-no-history.md): A deleted file has no history while a newer version is on its way
 - [deleting-attributes-wedges-node](deleting-attributes-wedges-node.md): Deleting files with large attributes on a full disk stopped the node
 - [deleting-the-copy-at-two-sites-deletes-the-file](deleting-the-copy-at-two-sites-deletes-the-file.md): Two sites each deleted "the copy", and the file was gone
 - [delivered-save-is-given-up](delivered-save-is-given-up.md): A save was given up after it had been delivered
 - [delivered-save-undoes-later-delete](delivered-save-undoes-later-delete.md): A delivered save undoes an absent site's delete
+- [delivery-leaves-out-deleted-file](delivery-leaves-out-deleted-file.md): A set-aside disk says "delivered" without a deleted file
 - [delivery-waits-at-site-without-majority](delivery-waits-at-site-without-majority.md): A delivery waited at a node that had no majority
 - [delivery-waits-for-silent-receiver](delivery-waits-for-silent-receiver.md): A delivery waited five minutes for a receiver that had fallen silent
 - [deputy-on-another-node-leaves-no-copy](deputy-on-another-node-leaves-no-copy.md): A stale editor left no copy if other processes took unusual steps of its save
@@ -119,6 +185,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [dot-dot-stays-behind-in-merged-directory](dot-dot-stays-behind-in-merged-directory.md): `..` led to the old parent of a directory that had merged with another and then moved
 - [dropped-draft-stays-on-show](dropped-draft-stays-on-show.md): A restored site could log a save on a version that no log has
 - [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
+- [earlier-release-opens-upgraded-data-and-aborts](earlier-release-opens-upgraded-data-and-aborts.md): 7106f08 opened upgraded data, wrote to it and aborted
+- [earlier-release-passes-backup-it-cannot-read](earlier-release-passes-backup-it-cannot-read.md): An earlier release called a backup sound that it could not read
 - [earlier-truncation-wipes-later-saves](earlier-truncation-wipes-later-saves.md): A truncation wiped what other nodes had saved after it
 - [edit-follows-slow-editors-backup](edit-follows-slow-editors-backup.md): Another site's edit follows a slow editor's backup, and is deleted with it
 - [editor-is-taken-to-have-read-new-version](editor-is-taken-to-have-read-new-version.md): An editor was taken to have seen a version that it had only renamed, or that another program had patched
@@ -131,6 +199,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [editor-that-takes-its-backup-back-leaves-no-copy](editor-that-takes-its-backup-back-leaves-no-copy.md): A stale editor that gave up a slow save, and saved later, left no copy
 - [emptied-by-rename-leaves-no-copy](emptied-by-rename-leaves-no-copy.md): A stale script that has an empty file moved into place, and appends, leaves no copy
 - [empty-file-deletes-previewed-copy](empty-file-deletes-previewed-copy.md): Making an empty file in place of a conflict's original deletes the copy that the program had previewed
+- [empty-namesake-hides-deleted-folder](empty-namesake-hides-deleted-folder.md): A restore of a folder succeeded and brought back no file
 - [emptying-passes-for-the-owners-save](emptying-passes-for-the-owners-save.md): Emptying a file passed for its owner's save
 - [escapes-in-import-report](escapes-in-import-report.md): A file's name could drive the administrator's terminal
 - [exchange-hides-unseen-version](exchange-hides-unseen-version.md): A stale editor that saved by `RENAME_EXCHANGE` left no copy
@@ -139,6 +208,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [failed-index-rebuild-deletes-all-packs](failed-index-rebuild-deletes-all-packs.md): A rebuild of the content index that failed made the node delete all its packs
 - [failed-journal-sync-is-forgotten](failed-journal-sync-is-forgotten.md): A failed sync of the metadata's journal was forgotten at the next start
 - [fchmod-on-old-handle-is-dropped](fchmod-on-old-handle-is-dropped.md): `fchmod` on a file that another site had replaced was dropped
+- [file-named-journal-is-passed-over-by-wait](file-named-journal-is-passed-over-by-wait.md): A file called NAME-journal stays aboard, and wait passes over it
 - [file-named-like-index-loses-its-save](file-named-like-index-loses-its-save.md): A file that was only named like a database's index was deleted after a crash
 - [file-renamed-over-forgotten-one-vanishes](file-renamed-over-forgotten-one-vanishes.md): At a restored site, a file that was renamed over another was missing until a third's bytes arrived
 - [flipped-bit-in-journal-changes-tree](flipped-bit-in-journal-changes-tree.md): One flipped bit in the metadata's journal changed a node's tree in silence
@@ -154,34 +224,56 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [full-disk-loses-wal-commits](full-disk-loses-wal-commits.md): A reader on a full disk undid a database's commits
 - [full-primary-stops-all-sharing](full-primary-stops-all-sharing.md): A full disk at the primary stopped the other sites from sharing
 - [git-broken-by-conflict-copy](git-broken-by-conflict-copy.md): A conflict copy of a branch broke git at every site
+- [going-back-again-duplicates-files](going-back-again-duplicates-files.md): Going back twice makes a needless file
+- [going-back-keeps-concurrent-chmod](going-back-keeps-concurrent-chmod.md): Going back puts private bytes under a mode that was opened later
+- [going-back-leaves-file-as-conflict-copy](going-back-leaves-file-as-conflict-copy.md): Going back leaves a file under a conflict name
+- [going-back-replaces-sound-file-with-damaged](going-back-replaces-sound-file-with-damaged.md): Going back to a time puts a damaged version in the place of a sound file
+- [going-back-shows-deleted-secret](going-back-shows-deleted-secret.md): Going back shows a deleted secret in a folder that stays open
+- [going-back-undoes-save-from-before-a-stop](going-back-undoes-save-from-before-a-stop.md): Going back removes a file that was saved before a stop
+- [half-copied-file-passes-for-whole](half-copied-file-passes-for-whole.md): Half a copied file passed for whole if its length had been set first
 - [handover-then-retiring-loses-history](handover-then-retiring-loses-history.md): Retiring a site lost the old versions and deleted files that only it had
 - [hidden-programs-rename-strands-bystander](hidden-programs-rename-strands-bystander.md): On a node in a container, a rename gave `ESTALE` to a program in another directory
 - [history-after-replacing](history-after-replacing.md): Whoever could replace a file could read its past
 - [history-through-link-denies-the-file](history-through-link-denies-the-file.md): `history` denied a file whose path led through a symbolic link
 - [hung-disk-keeps-its-locks](hung-disk-keeps-its-locks.md): A node whose disk hung kept its locks for ever
 - [idle-call-renames-held-back-file](idle-call-renames-held-back-file.md): A call that changed nothing renamed a file
+- [idle-connection-writes-into-anothers-database](idle-connection-writes-into-anothers-database.md): An idle connection writes into another site's version of a database
 - [idle-writer-undoes-anothers-save](idle-writer-undoes-anothers-save.md): A program that had written to a file and sat idle kept another's whole save from other sites, and a restart undid it
 - [import-again-undoes-database-commits](import-again-undoes-database-commits.md): Repeating an import brought an old log back beside a live database
 - [import-brings-log-of-another-database](import-brings-log-of-another-database.md): An import brought a log beside a database that was not its own
 - [import-brings-log-that-is-listed-first](import-brings-log-that-is-listed-first.md): An import brings a log beside another database if the source lists the log first
 - [import-drops-access-list-of-hard-link](import-drops-access-list-of-hard-link.md): A hard link in a tar stream lost its access list
+- [import-drops-folders-from-long-paths](import-drops-folders-from-long-paths.md): `import` dropped the folders from long paths
 - [import-follows-swapped-directory](import-follows-swapped-directory.md): An import followed a swapped directory to the fleet's secret
+- [import-ignores-access-list-from-macs-tar](import-ignores-access-list-from-macs-tar.md): `import` ignored the access lists that a Mac's tar writes
+- [import-ignores-rename-in-incremental-archive](import-ignores-rename-in-incremental-archive.md): `import` of an incremental archive missed renames, and called unchanged files surplus
 - [import-into-open-directory-spills-private-top](import-into-open-directory-spills-private-top.md): A private directory's files were imported into an open one that was already there
 - [import-keeps-first-of-two](import-keeps-first-of-two.md): Of a path that an archive has twice, `import` kept the first
+- [import-leaves-out-files-with-blank-owner](import-leaves-out-files-with-blank-owner.md): `import` left out files whose header had a blank owner or time
 - [import-lets-user-take-over-directory](import-lets-user-take-over-directory.md): A second import handed a directory to whoever had made that name on the old server
 - [import-merges-directories-by-case](import-merges-directories-by-case.md): The files of a private `Plans` went into an open `plans`
+- [import-misses-what-tar-excluded](import-misses-what-tar-excluded.md): `import` blamed an earlier archive for names that tar had excluded
 - [import-misses-zeroed-end-of-archive](import-misses-zeroed-end-of-archive.md): An import did not notice that the rest of an archive was zeros
 - [import-opens-directory-it-leaves-out](import-opens-directory-it-leaves-out.md): A directory that an import left out was made 0755 for its files
 - [import-opens-hard-linked-file](import-opens-hard-linked-file.md): A hard link in a tar stream got the bytes of somebody else's file
 - [import-opens-what-precedes-its-directory](import-opens-what-precedes-its-directory.md): Files that an archive listed before their private directory were left in an open one
+- [import-pairs-live-database-with-later-log](import-pairs-live-database-with-later-log.md): `import` put a live database beside a later log
 - [import-spills-private-directory](import-spills-private-directory.md): The private top of an import became root's and 0755
 - [import-stops-silently-at-zero-block](import-stops-silently-at-zero-block.md): An import ended with success at a block of zeros
+- [import-takes-database-in-mid-transaction](import-takes-database-in-mid-transaction.md): `import` took a database without a journal that was made after its folder was listed
 - [import-takes-forged-file-for-real](import-takes-forged-file-for-real.md): A crafted attribute in a tar stream put a user's bytes in place of root's script
 - [import-takes-path-from-attribute](import-takes-path-from-attribute.md): A crafted attribute in a tar stream gave its maker another user's directory
+- [import-takes-torn-file-whose-time-was-kept](import-takes-torn-file-whose-time-was-kept.md): `import` took a file that changed while it was read, if its time was put back
 - [import-widens-access-list](import-widens-access-list.md): `import` gave a file the wider of its mode and its access list
 - [incoming-version-opens-private-bytes](incoming-version-opens-private-bytes.md): A new mode was shown on the old, private bytes
 - [incremental-backup-misses-conflict-copy](incremental-backup-misses-conflict-copy.md): A file that becomes a conflict copy keeps its change time
+- [incremental-import-corrupts-database](incremental-import-corrupts-database.md): An incremental import put the old server's log beside a newer database
+- [interrupted-append-is-made-twice](interrupted-append-is-made-twice.md): An append that a signal interrupted was in the file twice
+- [interrupted-backup-restore-leaves-half-a-file](interrupted-backup-restore-leaves-half-a-file.md): An interrupted restore left half a file under its name
+- [interrupted-going-back-leaves-file-set-aside](interrupted-going-back-leaves-file-set-aside.md): An interrupted going back leaves a file set aside for good
 - [interrupted-index-rebuild-loses-whole-file](interrupted-index-rebuild-loses-whole-file.md): A stop during a rebuild of the content index cost a damaged file all of its bytes
+- [interrupted-restore-leaves-no-trace-in-console](interrupted-restore-leaves-no-trace-in-console.md): A restore that was broken off left no record and no button
+- [kept-copy-is-saved-over-without-trace](kept-copy-is-saved-over-without-trace.md): The side that was kept in a conflict was saved over without a trace
 - [killed-gate-goes-unnoticed](killed-gate-goes-unnoticed.md): A node went on in silence when its gate had been killed
 - [killed-node-maps-old-version](killed-node-maps-old-version.md): A mapping of an open file showed an old version for good once its node had died
 - [killed-node-never-dies](killed-node-never-dies.md): A node that was killed never finished dying, and its mount hung
@@ -193,6 +285,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [large-forks-stall-large-attributes](large-forks-stall-large-attributes.md): One user's copies of a file with large attributes stalled saves of other files with large attributes
 - [large-forks-stall-site](large-forks-stall-site.md): One user's copies of a file with large attributes stalled everybody's saves
 - [large-store-keeps-dead-blobs](large-store-keeps-dead-blobs.md): At 40 TB, a round of reclaiming would leave a fifth of the dead blobs
+- [last-contact-is-early-after-restart](last-contact-is-early-after-restart.md): The last contact was minutes early after a restart
+- [last-disk-out-of-order-succeeds](last-disk-out-of-order-succeeds.md): Disks applied as 1, 3, 2 ended in success without the file
 - [late-chmod-opens-anothers-file](late-chmod-opens-anothers-file.md): A late `chmod` opened the file that another user had put in its place
 - [late-chown-opens-old-bytes](late-chown-opens-old-bytes.md): A site that had not heard of an overwrite gave the old bytes away for good
 - [late-move-takes-anothers-file](late-move-takes-anothers-file.md): A late move took another user's file out of a sticky directory
@@ -203,13 +297,17 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [leader-with-hung-pack](leader-with-hung-pack.md): A leader whose syncs of file bytes hung kept the lead
 - [leader-without-uplink-hides-from-nat](leader-without-uplink-hides-from-nat.md): A leader without an uplink kept the lead, though a vessel behind a NAT reached its neighbours
 - [leader-without-uplink-keeps-lead](leader-without-uplink-keeps-lead.md): A leader that could not reach other sites kept the lead
+- [lent-directory-lets-nfs-user-past-list](lent-directory-lets-nfs-user-past-list.md): Through NFS, a user got past an access list while a folder was busy
 - [link-hides-deleted-directorys-history](link-hides-deleted-directorys-history.md): `history` and `restore` refused a deleted directory whose name a link had taken
 - [link-over-a-file-deletes-its-copy](link-over-a-file-deletes-its-copy.md): Putting a link in a file's place deleted a conflict copy of it
+- [linked-mount-point-takes-saves-while-stopped](linked-mount-point-takes-saves-while-stopped.md): A mount point behind a symbolic link took saves while the service was stopped
 - [listings-hold-memory](listings-hold-memory.md): Open directories took the node's memory without bound
 - [local-move-breaks-getcwd](local-move-breaks-getcwd.md): `getcwd` can fail after a move on the program's own node
 - [lock-file-holder-saves-after-losing-lock](lock-file-holder-saves-after-losing-lock.md): A program that had lost its lock went on saving other files
 - [lock-ranges-wedge-node](lock-ranges-wedge-node.md): Locking many ranges on a full disk stopped the node
+- [log-of-two-nodes-never-leaves-its-site](log-of-two-nodes-never-leaves-its-site.md): A log that two nodes kept appending to never left its site
 - [log-rotation-wipes-conflict-copy](log-rotation-wipes-conflict-copy.md): Rotating a log wiped out its conflict copy
+- [log-says-no-changes-beyond-its-reach](log-says-no-changes-beyond-its-reach.md): `log` says that nothing changed in a time that it knows nothing of
 - [lone-writers-backup-gets-a-copy](lone-writers-backup-gets-a-copy.md): After a crash, the backup of a file that only one program saves can get a conflict copy
 - [long-backlog-hides-backed-up-file](long-backlog-hides-backed-up-file.md): While hundreds of files are incoming, a site shows neither a file nor the backup that it has become
 - [long-first-turn-uses-up-the-wait](long-first-turn-uses-up-the-wait.md): After one long turn at a database, a program gave up during a second
@@ -222,6 +320,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [many-leased-reads-stop-all-reads](many-leased-reads-stop-all-reads.md): One user's thousand reads of a leased file stop every read on a node
 - [many-merged-directories-stop-the-link](many-merged-directories-stop-the-link.md): Many directories that merge under one name stop a site from taking in the log
 - [many-names-forget-stale-editor](many-names-forget-stale-editor.md): An editor that had read many other files overwrote a version that it had not seen
+- [many-open-files-forget-lost-lock](many-open-files-forget-lost-lock.md): With many files open, a restart forgets who has lost a lock
+- [mapped-bytes-pass-for-a-hole](mapped-bytes-pass-for-a-hole.md): Bytes that were stored through a mapping passed for a hole
 - [mapped-store-wipes-later-save](mapped-store-wipes-later-save.md): A store into a mapping wiped another node's later save
 - [mapping-undoes-another-nodes-writes](mapping-undoes-another-nodes-writes.md): A mapping undid what another node had saved in the same page
 - [mapping-undoes-appends](mapping-undoes-appends.md): A mapping put zeros over records that had been appended to its page
@@ -239,28 +339,41 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [merging-drops-administrators-attributes](merging-drops-administrators-attributes.md): Merging dropped one side's `trusted.` and `security.` attributes
 - [merging-drops-attributes](merging-drops-attributes.md): Merging equal files or directories dropped one side's extended attributes
 - [merging-large-folders-stalls-sites](merging-large-folders-stalls-sites.md): Merging two large folders stopped all saves
+- [mirror-moves-database-from-its-log](mirror-moves-database-from-its-log.md): A mirror moved an open database away from its log
+- [mirror-puts-database-beside-anothers-log](mirror-puts-database-beside-anothers-log.md): A mirror put a database beside the log of another
+- [mirror-saves-two-files-into-one](mirror-saves-two-files-into-one.md): A mirror saved two of the source's files into one
+- [mistyped-level-beside-module-silences-errors](mistyped-level-beside-module-silences-errors.md): A mistyped log level still silenced errors beside a module
+- [mistyped-log-level-silences-every-error](mistyped-log-level-silences-every-error.md): A mistyped log level silenced every error
 - [mount-over-data-directory-hangs](mount-over-data-directory-hangs.md): A node that was mounted over its own data hung
 - [move-over-a-file-deletes-its-copy](move-over-a-file-deletes-its-copy.md): Moving an old file over a name deleted a conflict copy of that name
 - [move-over-a-file-hides-its-name](move-over-a-file-hides-its-name.md): After `mv new old`, a site that lacked the new bytes showed neither
 - [move-over-a-file-passes-for-roots-delete](move-over-a-file-passes-for-roots-delete.md): A move over a file passed for root's delete
+- [moved-directory-shows-twice](moved-directory-shows-twice.md): A directory that two sites had moved also stayed, empty, where it had been
 - [msync-confirms-discarded-writes](msync-confirms-discarded-writes.md): `msync` succeeded for pages that had been thrown away
 - [neighbours-sweep-shared-parts](neighbours-sweep-shared-parts.md): On a tight disk, a new gateway fetched a large file from its start
 - [new-disk-forgets-lost-lock](new-disk-forgets-lost-lock.md): After its node's disk was replaced, a program that had lost its lock could save
 - [new-disk-forgets-stale-editor](new-disk-forgets-stale-editor.md): After its node's disk was replaced, an editor overwrote a version that it had not seen
+- [new-disks-drop-history](new-disks-drop-history.md): Replacing a fairly full site's disks drops protected versions
 - [new-node-follows-before-it-has-the-files](new-node-follows-before-it-has-the-files.md): A new node was a follower without what was saved during its copy
 - [new-node-forgets-samba-editor](new-node-forgets-samba-editor.md): An editor behind Samba replaced a version that it never saw, through a node that had joined since it read the file
 - [newcomer-votes-before-it-has-the-bytes](newcomer-votes-before-it-has-the-bytes.md): A new node voted before it had the files
 - [next-editor-replaces-edit-in-backup](next-editor-replaces-edit-in-backup.md): Another site's edit follows a slow editor's backup, and the next editor replaces it there
 - [next-rewrite-undoes-save-whose-duplicate-is-open](next-rewrite-undoes-save-whose-duplicate-is-open.md): A rewrite that was broken off undid the save before it, if a duplicate of that one's descriptor was still open
+- [nfs-listing-skips-and-repeats-names](nfs-listing-skips-and-repeats-names.md): Through NFS, the listing of a busy folder left names out and repeated others
 - [node-behind-claims-no-majority](node-behind-claims-no-majority.md): A node that was behind claimed to have no majority
 - [node-cut-from-leader-alone-hangs](node-cut-from-leader-alone-hangs.md): A node that reached a majority, but not its leader, hung
 - [node-remove-drops-only-copies](node-remove-drops-only-copies.md): `hawser node remove` dropped the only copies of a file
+- [node-remove-drops-only-sound-copy](node-remove-drops-only-sound-copy.md): The node with the only sound copy of a file can be removed
+- [node-remove-drops-open-files](node-remove-drops-open-files.md): Removing a running node loses the last writes to its open files
+- [node-remove-takes-writes-and-drops-them](node-remove-takes-writes-and-drops-them.md): A node that had been removed took writes for three seconds, and dropped them
 - [node-starves-for-wal-index](node-starves-for-wal-index.md): A node could starve for a database's index
+- [node-stopped-while-full-never-returns](node-stopped-while-full-never-returns.md): A node that was stopped on a nearly full disk never catches up
 - [node-without-threads-stops](node-without-threads-stops.md): A node aborted when its machine had run out of process ids
 - [nodes-that-differ-raise-no-alarm](nodes-that-differ-raise-no-alarm.md): Nodes of one site could show different trees in silence
 - [old-backup-brings-deleted-file-back](old-backup-brings-deleted-file-back.md): A backup from before the retention brought deleted files back
 - [old-backup-keeps-forgotten-file-in-vain](old-backup-keeps-forgotten-file-in-vain.md): At a site restored from a very old backup, keeping a forgotten file removes the other too
 - [old-disk-apart-confirms-saves-in-vain](old-disk-apart-confirms-saves-in-vain.md): A disk from when the site had one node confirms saves while it is cut off, and they reach no tree
+- [old-disk-follows-without-the-files](old-disk-follows-without-the-files.md): A node with an old disk is listed as sound without the files
 - [old-disk-never-delivers-open-database](old-disk-never-delivers-open-database.md): An old disk that had crashed with a database open never delivered its commits
 - [old-disk-of-replaced-node-runs-as-twin](old-disk-of-replaced-node-runs-as-twin.md): An old disk of a replaced node ran as a twin
 - [old-disk-overrules-healthy-majority](old-disk-overrules-healthy-majority.md): An old disk overruled two healthy nodes
@@ -274,9 +387,12 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [old-version-comes-back-open](old-version-comes-back-open.md): A version from a closed folder came back readable by all
 - [one-bad-bit-in-spent-log](one-bad-bit-in-spent-log.md): One bad bit in a spent part of the site log cost a lone node all its unsent saves
 - [one-bad-chunk-loses-whole-file](one-bad-chunk-loses-whole-file.md): One bad chunk cost the whole file when a node was replaced
+- [one-damaged-file-stops-bundle](one-damaged-file-stops-bundle.md): One damaged file kept a whole bundle from being written
 - [one-damaged-file-stops-rescue](one-damaged-file-stops-rescue.md): One damaged file kept `site rescue` from saving any
 - [one-file-shuts-out-new-sites](one-file-shuts-out-new-sites.md): One file with many forks shut every new site out
 - [one-lease-stops-all-reads](one-lease-stops-all-reads.md): One user's lease stopped every read on a node
+- [one-move-sends-shared-folder-to-quarantine](one-move-sends-shared-folder-to-quarantine.md): One move sends a team's folder to Quarantine/
+- [one-overlap-makes-copies-for-ever](one-overlap-makes-copies-for-ever.md): After one overlap, every patch made another conflict copy
 - [one-site-makes-needless-copy](one-site-makes-needless-copy.md): Two programs at one site make a conflict copy, though no other site has changed the file meanwhile
 - [open-copy-is-published-early](open-copy-is-published-early.md): What a program has written to a conflict copy can reach other sites while it is still open
 - [open-deleted-file-loses-its-bytes](open-deleted-file-loses-its-bytes.md): Reads of an open file failed once it was deleted, if its node lacked the bytes
@@ -288,7 +404,10 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [opening-a-folder-outruns-the-delete](opening-a-folder-outruns-the-delete.md): Opening a folder showed other sites what had just been removed from it
 - [opening-a-folder-outruns-the-rewrite](opening-a-folder-outruns-the-rewrite.md): Opening a folder showed other sites the bytes that an open file had been written over
 - [opening-a-folder-outruns-unsent-writes](opening-a-folder-outruns-unsent-writes.md): Opening a folder showed bytes that were written over through a mapping, or on another node
+- [original-of-saved-copy-shows-no-conflict](original-of-saved-copy-shows-no-conflict.md): A file whose conflict copy had been saved showed no conflict
 - [original-returns-beside-restored-backup](original-returns-beside-restored-backup.md): Saves were given up when a machine started again beside its restored backup
+- [other-nodes-rewrite-drops-earlier-writes](other-nodes-rewrite-drops-earlier-writes.md): Rotating a log on one node dropped the lines that were staged on another
+- [overlapping-locks-withhold-all-later-saves](overlapping-locks-withhold-all-later-saves.md): After two locks had overlapped once, no unlock sent the file to other sites
 - [overwrite-through-duplicate-undoes-its-saves](overwrite-through-duplicate-undoes-its-saves.md): A program that overwrote a file again and again through duplicates of one descriptor lost its saves in a crash
 - [own-move-makes-needless-copy](own-move-makes-needless-copy.md): A program that moves another site's file to a name, and then saves there, makes a copy
 - [own-save-hidden-by-fork-or-draft](own-save-hidden-by-fork-or-draft.md): A site's own save was out of sight for a while, in three more ways
@@ -300,6 +419,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [patched-header-publishes-half-a-save](patched-header-publishes-half-a-save.md): Half a save was published if its program had closed a duplicate while the file was still empty
 - [pause-in-a-save-sends-edit-to-backup](pause-in-a-save-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the node was paused
 - [pause-removes-exclusive-lock-file](pause-removes-exclusive-lock-file.md): An `O_EXCL` lock file vanished with its paused node, and came back
+- [pause-unprotects-running-program](pause-unprotects-running-program.md): After a pause of its node a running program can be overwritten
+- [paused-link-passes-for-absent-bytes](paused-link-passes-for-absent-bytes.md): A paused link passes for a site that lacks the bytes
 - [paused-node-overwrites-saved-line](paused-node-overwrites-saved-line.md): After a pause, a seek found the old end of a file
 - [paused-node-reads-old-version](paused-node-reads-old-version.md): After a pause, an open file read as it had been
 - [paused-node-sends-old-version](paused-node-sends-old-version.md): `sendfile` on a paused node sends an old version
@@ -309,10 +430,16 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [power-cut-while-a-node-joins-forks-the-site](power-cut-while-a-node-joins-forks-the-site.md): A power cut while a node joined forked the site
 - [previews-keep-what-should-be-gone](previews-keep-what-should-be-gone.md): With previews, a site kept a save or a copy that the simulator expected to be gone
 - [program-starts-beside-writer-on-another-node](program-starts-beside-writer-on-another-node.md): A program can be started while another node has its file open for writing
+- [program-that-copies-its-database-sends-live-log](program-that-copies-its-database-sends-live-log.md): A program that copies its own database sends its live log to other sites
+- [quota-counts-writes-that-were-thrown-away](quota-counts-writes-that-were-thrown-away.md): A quota counted writes that had been thrown away
+- [quota-refuses-rewrite-at-same-size](quota-refuses-rewrite-at-same-size.md): Over a quota, a rewrite at the same size was refused beside `tail -f`
+- [quota-refuses-same-size-beside-reader](quota-refuses-same-size-beside-reader.md): Over a quota, a rewrite at the same size was refused beside a viewer
 - [racing-moves-confuse-the-kernel](racing-moves-confuse-the-kernel.md): When nodes race to move the same directories, a call gets `ESTALE`, or one node lists a directory as empty
 - [reader-at-restored-site-sets-database-back](reader-at-restored-site-sets-database-back.md): A database that a backup had caught took the name from its newer version
+- [readers-fsync-publishes-half-a-rewrite](readers-fsync-publishes-half-a-rewrite.md): A reader's sync sent half a rewrite to other sites
 - [readers-unlock-drops-anothers-writes](readers-unlock-drops-anothers-writes.md): On a full disk, a reader's unlock threw another user's writes away
 - [reading-a-link-is-not-seeing-it](reading-a-link-is-not-seeing-it.md): A program that had read a symbolic link still made a conflict by replacing it
+- [reading-database-copy-takes-originals-log](reading-database-copy-takes-originals-log.md): Reading a database's conflict copy takes the original's log
 - [readme-vessel-cannot-grow](readme-vessel-cannot-grow.md): A vessel that joined as the README says could not get a second node
 - [recover-refuses-stuck-site](recover-refuses-stuck-site.md): `recover` refused a site that was stuck
 - [recover-without-the-bytes-holds-up-the-fleet](recover-without-the-bytes-holds-up-the-fleet.md): A site recovered without a save's bytes held up the fleet
@@ -328,6 +455,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [refused-mapping-fails-samba-reader](refused-mapping-fails-samba-reader.md): A refused save of a mapping made the file unreadable through Samba on other nodes
 - [refused-save-empties-file](refused-save-empties-file.md): A save that was refused for lack of room left an empty file at every site
 - [refused-write-is-read-back](refused-write-is-read-back.md): A reader saw bytes that had been refused
+- [rehearsed-upgrade-takes-live-nodes-bucket](rehearsed-upgrade-takes-live-nodes-bucket.md): Rehearsing an upgrade on a snapshot deleted the live node's files
 - [rekey-as-root-locks-the-service-out](rekey-as-root-locks-the-service-out.md): `rekey` as root locked the service out
 - [relayed-preview-lacks-moved-backup](relayed-preview-lacks-moved-backup.md): A preview that a third site makes lacks a backup which is not beside its file
 - [relayed-save-is-given-up-behind-cut](relayed-save-is-given-up-behind-cut.md): A relayed save is given up behind a cut
@@ -335,6 +463,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [removed-learner-leaves-unreadable-file](removed-learner-leaves-unreadable-file.md): After the removal of a node without a vote, a site showed a file that no node had
 - [removed-pipe-goes-stale](removed-pipe-goes-stale.md): `fstat` of a named pipe that had been removed failed with `ESTALE`
 - [removing-a-silent-node-drops-only-copy](removing-a-silent-node-drops-only-copy.md): Removing a node that was silent dropped the only copy of a file
+- [rename-before-close-empties-the-file](rename-before-close-empties-the-file.md): Renaming a file before closing it emptied the drawing that it replaced
 - [rename-kills-directory-moved-elsewhere](rename-kills-directory-moved-elsewhere.md): A directory that another node has moved into another parent can be listed as empty
 - [rename-kills-directory-that-has-moved](rename-kills-directory-that-has-moved.md): A directory that another node had moved was listed as empty on one node
 - [rename-moves-anothers-directory](rename-moves-anothers-directory.md): A rename could give another user's directory a new parent
@@ -345,6 +474,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [renames-crawl-on-a-full-disk](renames-crawl-on-a-full-disk.md): On a full disk, a rename that needed no room took 5 s
 - [renumbering-beside-editor-makes-needless-copy](renumbering-beside-editor-makes-needless-copy.md): Renumbering with `mv` beside an idle editor leaves a needless copy
 - [renumbering-misplaces-edit](renumbering-misplaces-edit.md): Renumbering drawings put another site's edit on the wrong one
+- [reopened-conflict-credits-wrong-site](reopened-conflict-credits-wrong-site.md): A reopened conflict credited each version to the wrong site
 - [reopened-output-of-appender-publishes-fragment](reopened-output-of-appender-publishes-fragment.md): A job that appends to its output, and opens that again, publishes a fragment
 - [reopened-output-publishes-half-a-file](reopened-output-publishes-half-a-file.md): A job that opened its own output again published half a file
 - [repairs-from-another-site-crawl](repairs-from-another-site-crawl.md): Repairs from another site stopped after the first thousand
@@ -352,10 +482,12 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [replaced-file-seems-to-move-back](replaced-file-seems-to-move-back.md): A save by replacement made a new file, just after the drawing had been renamed and replaced
 - [replaced-save-is-out-of-sight](replaced-save-is-out-of-sight.md): A site shows neither its own save nor what has replaced it, until that arrives
 - [replacing-a-node-loses-history](replacing-a-node-loses-history.md): Replacing a server lost the history
+- [rescue-at-primary-trusts-dead-link](rescue-at-primary-trusts-dead-link.md): A rescue at the primary trusts a link that has just died
 - [rescue-at-retired-primary-finds-nothing](rescue-at-retired-primary-finds-nothing.md): The rescue at a retired primary found nothing
 - [rescue-exposes-private-files](rescue-exposes-private-files.md): The rescue at a retired site opened private files
 - [rescue-leaves-out-names](rescue-leaves-out-names.md): The rescue at a retired site left out renames, empty files and directories
 - [rescue-skips-what-the-lost-primary-had](rescue-skips-what-the-lost-primary-had.md): A rescue left out a save that only a lost primary had received
+- [rescue-takes-log-without-its-database](rescue-takes-log-without-its-database.md): A rescue takes a database's log without the database
 - [reset-empties-primary-after-handover](reset-empties-primary-after-handover.md): `reset` emptied the primary's only node after a handover
 - [reset-founds-a-second-site](reset-founds-a-second-site.md): `reset` founded a second site on a guess
 - [reset-of-every-node-never-starts](reset-of-every-node-never-starts.md): A site whose every node was reset never started
@@ -370,24 +502,30 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restart-forgets-lost-lock](restart-forgets-lost-lock.md): After a restart, a program that had lost its lock could save
 - [restart-forgets-stale-editor](restart-forgets-stale-editor.md): After a restart of its node, an editor overwrote a version that it had not seen
 - [restarted-node-lets-editor-replace-its-copy](restarted-node-lets-editor-replace-its-copy.md): After a restart, an editor's save replaced a conflict copy that it was not made from
+- [restarted-witness-lets-primarys-twin-go](restarted-witness-lets-primarys-twin-go.md): `wait` lets one of two copies of a site go with a save
 - [restore-across-a-restart-brings-older-file](restore-across-a-restart-brings-older-file.md): `restore` brought back an earlier file of that name, and reported success
 - [restore-brings-back-stale-database-log](restore-brings-back-stale-database-log.md): `restore --since` brought an old log back beside a live database
 - [restore-changes-synced-open-file](restore-changes-synced-open-file.md): A restore changes a file that is synced and still open
 - [restore-drops-original-of-conflict](restore-drops-original-of-conflict.md): Restoring a directory brought back a conflict copy without its original
 - [restore-follows-wrong-clock](restore-follows-wrong-clock.md): A wrong clock made `restore` choose an older file of that name
+- [restore-gives-revoked-rights-back](restore-gives-revoked-rights-back.md): A restore gives a revoked right back
 - [restore-into-another-users-place](restore-into-another-users-place.md): `restore` put private files into another user's directory of the same name
 - [restore-leaves-out-live-database-log](restore-leaves-out-live-database-log.md): A restore left out a log that its database needed
 - [restore-leaves-out-log-copied-a-second-earlier](restore-leaves-out-log-copied-a-second-earlier.md): A restore leaves out a log that was copied in some time before its database
 - [restore-leaves-out-log-that-was-copied-first](restore-leaves-out-log-that-was-copied-first.md): A restore leaves out a log that was copied in just before its database
+- [restore-locks-team-out-in-silence](restore-locks-team-out-in-silence.md): A restore locks the team out of a file in silence
 - [restore-merges-private-directory](restore-merges-private-directory.md): `restore` merged a private directory into an open one of the same name
 - [restore-overwrites-running-program](restore-overwrites-running-program.md): `restore --version` overwrites a program that is running
 - [restore-puts-old-log-beside-replaced-database](restore-puts-old-log-beside-replaced-database.md): A restore put an old log beside a database that had been copied over with its date
+- [restore-replaces-sound-file-with-damaged-version](restore-replaces-sound-file-with-damaged-version.md): A restore puts a damaged version in the place of a sound file
+- [restore-silently-leaves-out-colleagues-files](restore-silently-leaves-out-colleagues-files.md): A restore leaves out colleagues' files in silence
 - [restore-since-misses-slow-clocks-delete](restore-since-misses-slow-clocks-delete.md): `restore --since` missed a delete that was made under a slow clock
 - [restore-skips-directory-behind-copy](restore-skips-directory-behind-copy.md): Of a file and a directory that wanted one name, `restore` brought back only one
 - [restore-swaps-locked-database](restore-swaps-locked-database.md): `restore --version` replaced a database in the middle of a transaction
 - [restored-bucket-node-starts-in-outage](restored-bucket-node-starts-in-outage.md): A node that was restored while its bucket was down lost old files
 - [restored-folder-brings-back-stale-log](restored-folder-brings-back-stale-log.md): Restoring a deleted folder brought an old log back with its newer database
 - [restored-former-primary-never-rejoins](restored-former-primary-never-rejoins.md): A restored former primary never rejoined
+- [restored-half-passes-for-whole](restored-half-passes-for-whole.md): A restored half of a file passes for whole
 - [restored-preview-brings-deleted-file-back](restored-preview-brings-deleted-file-back.md): A site that was restored with a preview brought the file back after it had been deleted
 - [restored-primary-forgets-older-fallback](restored-primary-forgets-older-fallback.md): A version was called committed after a handover, though the new primary lacked it
 - [restored-rename-to-backup-leaves-record](restored-rename-to-backup-leaves-record.md): A restored site listed a conflict with itself, over a file that nobody had touched again
@@ -401,14 +539,18 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-overrules-unseen-keep](restored-site-overrules-unseen-keep.md): A restored site removed a version that another site had chosen to keep
 - [restored-site-repeats-draft-while-catching-up](restored-site-repeats-draft-while-catching-up.md): A restored site with its links up took its own saves for lost, and repeated its drafts
 - [restored-site-repeats-unheard-draft](restored-site-repeats-unheard-draft.md): A restored site that could not learn of its past brought a deleted file back, unnoticed
+- [restored-site-shows-one-version-thrice](restored-site-shows-one-version-thrice.md): A restored site listed a conflict copy that it could not find again
 - [restored-site-waits-for-nothing](restored-site-waits-for-nothing.md): `hawser wait` at a restored site returned while it showed the backup's tree
 - [retired-site-confirms-saves](retired-site-confirms-saves.md): A retired site went on confirming saves that reached nobody
 - [retired-sites-bundle-brings-no-missing-save](retired-sites-bundle-brings-no-missing-save.md): A bundle that comes after its vessel's retirement does not bring back a missing save
+- [retired-sites-missing-save-has-no-record](retired-sites-missing-save-has-no-record.md): No record said that a retired site's save was missing
 - [retiring-after-wait-loses-relayed-file](retiring-after-wait-loses-relayed-file.md): Retiring a site after `hawser wait` lost a file that it held for another
 - [retiring-again-gives-up-known-history](retiring-again-gives-up-known-history.md): Retiring a site again after its link broke gives up its history
 - [retiring-at-another-node-gives-up-history](retiring-at-another-node-gives-up-history.md): Repeating a refused retirement at another node gives the site's history up
 - [retiring-deletes-committed-file](retiring-deletes-committed-file.md): Retiring a site deleted a committed drawing
 - [retiring-deletes-renamed-file](retiring-deletes-renamed-file.md): Retiring a site deleted a file that it had edited and renamed over another
+- [retiring-drops-only-sound-copy](retiring-drops-only-sound-copy.md): Retiring a site drops the only sound copy of a file
+- [retiring-drops-only-sound-old-version](retiring-drops-only-sound-old-version.md): Retiring a site drops the only sound copy of a deleted file
 - [retiring-is-refused-with-nothing-to-lose](retiring-is-refused-with-nothing-to-lose.md): Retiring a lost site is refused although nothing would leave with it
 - [retried-save-leaves-needless-copy](retried-save-leaves-needless-copy.md): A save by delete and create that is tried again after a crash leaves a needless copy
 - [return-to-removed-directory-stalls-saves](return-to-removed-directory-stalls-saves.md): A vessel's return to a removed directory stalled the office's saves
@@ -417,6 +559,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [revived-directory-respells-another](revived-directory-respells-another.md): A revived directory changes the spelling of the one that it merges with
 - [revived-version-called-committed](revived-version-called-committed.md): A version that the primary lacked was called committed
 - [revoked-site-signs-entries-in-a-bundle](revoked-site-signs-entries-in-a-bundle.md): A stolen node's changes got in through a bundle, after its keys were revoked
+- [rewrite-over-quota-replaces-old-version](rewrite-over-quota-replaces-old-version.md): A rewrite that the quota had refused replaced the whole version
 - [rewrite-through-duplicate-undoes-its-saves](rewrite-through-duplicate-undoes-its-saves.md): A program that saved again and again through duplicates of one descriptor lost every save in a crash
 - [rewriting-in-place-gives-false-enospc](rewriting-in-place-gives-false-enospc.md): Rewriting a file's blocks again and again gave `ENOSPC` on an empty disk
 - [root-deleting-attributes-wedges-node](root-deleting-attributes-wedges-node.md): Root could stop a full node by deleting files with large attributes
@@ -429,16 +572,20 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [samba-misses-file-as-version-arrives](samba-misses-file-as-version-arrives.md): Samba said that a file did not exist just as another site's version of it arrived
 - [samba-old-handle-renames-and-deletes-newer-version](samba-old-handle-renames-and-deletes-newer-version.md): A Samba client that renames and deletes by an old handle removes a newer version
 - [samba-on-two-nodes-replaces-save](samba-on-two-nodes-replaces-save.md): Clients of two nodes' Samba servers both wrote a file that each had to itself
+- [samba-open-without-bytes-keeps-no-node-out](samba-open-without-bytes-keeps-no-node-out.md): A Samba handle for deleting, or for a stream, keeps no other node out
 - [samba-pending-delete-after-renumbering-on-the-mount](samba-pending-delete-after-renumbering-on-the-mount.md): A pending delete through Samba removed a drawing that was renumbered on the same node
 - [samba-pending-delete-behind-attribute-handle](samba-pending-delete-behind-attribute-handle.md): A pending delete behind a handle for attributes removed a newer version
 - [samba-pending-delete-removes-newer-version](samba-pending-delete-removes-newer-version.md): Samba's pending delete removed a version that had arrived since
 - [samba-pending-delete-removes-renumbered-file](samba-pending-delete-removes-renumbered-file.md): A pending delete through Samba removed another drawing that had taken the name
 - [samba-pending-delete-takes-open-renumbered-file](samba-pending-delete-takes-open-renumbered-file.md): A pending delete through Samba removed a renumbered drawing that the viewer had just opened
+- [samba-pending-delete-takes-own-sites-save](samba-pending-delete-takes-own-sites-save.md): A pending delete through Samba takes a save made at the same site
 - [samba-preview-defeats-attribute-handle](samba-preview-defeats-attribute-handle.md): After a preview, a pending delete behind a handle for attributes removed the newer version
 - [samba-reconnect-forgets-stale-editor](samba-reconnect-forgets-stale-editor.md): An editor behind Samba replaced a version that it never saw, if its connection had ended meanwhile
 - [samba-rename-forgets-open-file](samba-rename-forgets-open-file.md): A rename through Samba made the node forget that a client had the file open
 - [samba-second-open-hides-conflict](samba-second-open-hides-conflict.md): Through Samba, a second open hid that the client had not seen a version
+- [samba-stream-saved-through-old-handle-is-dropped](samba-stream-saved-through-old-handle-is-dropped.md): A stream that is saved after a new version has arrived is dropped
 - [samba-tree-connect-forgets-open-files](samba-tree-connect-forgets-open-files.md): A second connection to the share made the node forget what a client had open
+- [save-after-pause-leaves-old-version](save-after-pause-leaves-old-version.md): After a node's pause, a finished rewrite left the old version under the name
 - [save-is-backdated](save-is-backdated.md): A save was dated before a backup that had taken the old bytes
 - [save-repeated-after-failed-sync-is-lost](save-repeated-after-failed-sync-is-lost.md): A save that was repeated after a failed sync was confirmed, and never reached the disk
 - [saved-copy-takes-originals-name](saved-copy-takes-originals-name.md): A file that was saved under the name of a conflict copy which had just been renamed took the original's name
@@ -448,6 +595,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [second-node-founds-twin-site-and-deletes-saves](second-node-founds-twin-site-and-deletes-saves.md): A second node founded its site again, and had unsent saves deleted
 - [second-renumbering-makes-needless-copy](second-renumbering-makes-needless-copy.md): A second renumbering beside an editor that made the first leaves a needless copy
 - [second-takeover-leaves-two-primaries](second-takeover-leaves-two-primaries.md): A second takeover left two primaries
+- [second-writer-lets-refused-rewrite-through](second-writer-lets-refused-rewrite-through.md): With two descriptors on a file, a rewrite that the full disk had refused took the name
+- [seed-signs-damaged-pack](seed-signs-damaged-pack.md): A seed with a damaged file passed for sound
 - [sendfile-during-truncation-gives-zeros](sendfile-during-truncation-gives-zeros.md): A `sendfile` during a truncation on the same node gave zeros
 - [sendfile-of-growing-file-gives-zeros](sendfile-of-growing-file-gives-zeros.md): `sendfile` of a growing file sent zeros
 - [sendfile-reads-old-version](sendfile-reads-old-version.md): `sendfile` missed another node's save
@@ -456,11 +605,17 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [service-with-closed-root-maps-old-version](service-with-closed-root-maps-old-version.md): Where the tree's root was closed to the node's user, a mapping missed another node's save
 - [set-aside-rewrite-shows-old-bytes](set-aside-rewrite-shows-old-bytes.md): Opening a folder showed bytes whose rewrite had been set aside
 - [settling-by-hand-loses-both-versions](settling-by-hand-loses-both-versions.md): One site deleted the copy, another the original, and both were gone
+- [settling-by-path-discards-unlisted-save](settling-by-path-discards-unlisted-save.md): Settling a conflict discarded a save that had never been shown
+- [shared-lock-waiters-stall-site](shared-lock-waiters-stall-site.md): A thousand waiters for a shared lock stall every save at the site
 - [shared-stall-changes-leader](shared-stall-changes-leader.md): A stall of the storage that all nodes share could change the leader
+- [shortened-object-makes-node-disown-its-bucket](shortened-object-makes-node-disown-its-bucket.md): An object that was cut short stopped a node from freeing room in its bucket
 - [shrinking-save-reads-as-zeros](shrinking-save-reads-as-zeros.md): A read during a shorter save gave zeros
 - [simulator-misjudges-rare-histories](simulator-misjudges-rare-histories.md): The simulator's checks object to four histories that seem sound
 - [simulator-misjudges-shortened-copy](simulator-misjudges-shortened-copy.md): The simulator reports a lost save when copies with shortened names are deleted
+- [site-rebuilt-from-old-seed-plays-primary](site-rebuilt-from-old-seed-plays-primary.md): A site that is rebuilt from its own old seed takes itself for the primary
 - [skipped-move-exposes-work](skipped-move-exposes-work.md): A skipped move put private work in a public place
+- [slow-bucket-passes-for-dead](slow-bucket-passes-for-dead.md): A read never returned from a bucket that took 6 s to answer
+- [slow-clock-unprotects-yesterdays-version](slow-clock-unprotects-yesterdays-version.md): A clock that falls back lets yesterday's version give way
 - [slow-disks-never-elect](slow-disks-never-elect.md): No leader was elected while syncs took over 2 s
 - [slow-disks-never-save](slow-disks-never-save.md): No save returned while syncs took over 2 s
 - [slow-editor-brings-back-wrong-side](slow-editor-brings-back-wrong-side.md): A slow editor's save brought back the wrong side of a conflict
@@ -487,6 +642,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [stale-editor-replaces-own-sites-side](stale-editor-replaces-own-sites-side.md): A stale editor left no copy of its own site's side of a conflict, if that site had done more work
 - [stale-editor-replaces-patched-version](stale-editor-replaces-patched-version.md): A stale editor replaced another site's work, once its own site had saved on top of that
 - [stale-editors-next-save-copies-its-backup](stale-editors-next-save-copies-its-backup.md): A stale editor's second save makes a needless copy of its backup
+- [stale-listing-makes-node-disown-its-bucket](stale-listing-makes-node-disown-its-bucket.md): A stale listing stopped a node from freeing room in its bucket
 - [stale-save-becomes-the-copy](stale-save-becomes-the-copy.md): A stale editor's save becomes the copy, where it should take the name
 - [stale-unfinished-rewrite-keeps-name](stale-unfinished-rewrite-keeps-name.md): A stale editor's unfinished rewrite kept the name, and the whole version became the copy
 - [stand-in-takes-vacated-name](stand-in-takes-vacated-name.md): Another site's temporary file could take a name between the steps of a save
@@ -502,6 +658,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [strayed-edit-loses-its-trail](strayed-edit-loses-its-trail.md): An edit that has followed a script's rename could still be deleted without a copy
 - [superseded-backup-brings-deleted-file-back](superseded-backup-brings-deleted-file-back.md): A superseded backup delivered a file that had since been deleted
 - [superseded-backup-repeats-its-saves](superseded-backup-repeats-its-saves.md): A superseded backup delivered saves that the fleet had long had
+- [superseded-primary-says-committed](superseded-primary-says-committed.md): A superseded primary calls an undelivered save committed
+- [superseded-primary-says-delivered-without-the-bytes](superseded-primary-says-delivered-without-the-bytes.md): The primary's old nodes say "delivered" while they alone have a file
 - [superseded-site-confirms-saves](superseded-site-confirms-saves.md): A superseded site confirms saves while it is cut off
 - [superseded-site-moves-forgotten-file](superseded-site-moves-forgotten-file.md): A superseded disk that moved a forgotten file over another removed both
 - [superseded-site-sends-log-without-database](superseded-site-sends-log-without-database.md): A superseded site delivered a database's log, which overwrote the fleet's commits
@@ -510,11 +668,15 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [takeover-drops-commits-within-reach](takeover-drops-commits-within-reach.md): A new primary began to commit before it had adopted a linked site's longer log
 - [third-node-gives-up-its-turn](third-node-gives-up-its-turn.md): A program gave up on a database although the nodes were taking turns
 - [three-jobs-overwriting-leave-copies](three-jobs-overwriting-leave-copies.md): Jobs that each overwrite a whole file leave conflict copies
+- [torn-journal-block-stops-lone-node](torn-journal-block-stops-lone-node.md): After a power cut a site's only node never starts again
 - [touch-joins-anothers-writes](touch-joins-anothers-writes.md): `touch` on a file that another program was writing returned before it was durable
 - [truncation-on-own-node-reads-as-zeros](truncation-on-own-node-reads-as-zeros.md): A read during a truncation on the same node gave zeros
+- [twice-renamed-save-leaves-name-missing](twice-renamed-save-leaves-name-missing.md): After `rsync --delay-updates`, other sites had no file until the new bytes came
 - [two-cuts-leave-leader-without-uplink](two-cuts-leave-leader-without-uplink.md): A leader without an uplink kept the lead while its two neighbours were cut from each other
 - [two-joins-at-once-found-two-sites](two-joins-at-once-found-two-sites.md): Two joins at once each founded the site
+- [two-makers-of-a-file-leave-a-mixture](two-makers-of-a-file-leave-a-mixture.md): Two nodes that each made a report left a mixture of the two
 - [two-old-disks-outvote-a-later-node](two-old-disks-outvote-a-later-node.md): Two old disks outvoted a node that had joined later
+- [two-users-pushes-break-repository](two-users-pushes-break-repository.md): Two users' pushes at two sites broke a shared git repository
 - [unlock-skips-mapped-pages](unlock-skips-mapped-pages.md): Giving up a lock did not save what was stored through a mapping
 - [unmounted-volume-gives-up-every-file](unmounted-volume-gives-up-every-file.md): A start without the `content` volume gave up every file
 - [unprivileged-node-cuts-appends](unprivileged-node-cuts-appends.md): A node that may not trace its users' programs cut their long appends in two
@@ -522,14 +684,22 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unprivileged-node-publishes-truncation](unprivileged-node-publishes-truncation.md): With `serve --user`, a crash published the file that a shell had emptied
 - [unprivileged-node-spoils-appends](unprivileged-node-spoils-appends.md): A node that may not trace its users' programs overwrote their appends
 - [unread-delete-puts-copy-back](unread-delete-puts-copy-back.md): A conflict copy that was deleted unread was back at once
+- [unread-is-empty-below-unlistable-folder](unread-is-empty-below-unlistable-folder.md): `unread` is empty beneath a folder that cannot be listed
+- [unread-work-vanishes-behind-later-files](unread-work-vanishes-behind-later-files.md): Unread work vanishes once a hundred later files have had its name
+- [unreadable-sector-stops-backup-restore](unreadable-sector-stops-backup-restore.md): One unreadable sector made a whole backup useless
 - [unseen-copy-takes-another-copys-name](unseen-copy-takes-another-copys-name.md): The copy of an unseen version took the name of another copy
 - [unseen-delete-misnames-and-hides-copy](unseen-delete-misnames-and-hides-copy.md): Deleting an unseen save makes a misnamed copy, which its author does not see for a while
 - [unseen-version-comes-back-to-its-owner](unseen-version-comes-back-to-its-owner.md): The copy of an unseen version showed its owner bytes that were withheld from him
 - [unwinding-work-is-stopped-under-load](unwinding-work-is-stopped-under-load.md): Contained work that was unwinding lost its thread on a loaded machine
+- [verify-into-head-exits-0-on-damage](verify-into-head-exits-0-on-damage.md): `hawser verify | head` exited 0 over damaged files
 - [void-save-takes-the-name](void-save-takes-the-name.md): A thief's database took the name of the firm's own
 - [wait-after-restore-in-place-returns-early](wait-after-restore-in-place-returns-early.md): After a restore in place, `hawser wait` returns while a committed file has no bytes
+- [wait-at-heir-skips-history-behind-paused-link](wait-at-heir-skips-history-behind-paused-link.md): After a handover, `wait` leaves out the history behind a paused link
+- [wait-at-heir-skips-history-behind-third-site](wait-at-heir-skips-history-behind-third-site.md): After a handover, `wait` leaves out the history of an old primary behind a third site
 - [wait-at-primarys-twin-strands-save](wait-at-primarys-twin-strands-save.md): `hawser wait` at one of two copies of the primary returns while a save is only there
 - [wait-for-office-waits-for-absent-vessel](wait-for-office-waits-for-absent-vessel.md): A wait for an office waited for a vessel at sea
+- [wait-passes-over-files-under-mount](wait-passes-over-files-under-mount.md): `wait` succeeds while the mount hides saved files
+- [wait-passes-over-unreadable-file](wait-passes-over-unreadable-file.md): `wait` succeeds while a file is known to be unreadable
 - [wait-requests-stall-node](wait-requests-stall-node.md): One user's `wait` requests stalled a node
 - [wait-skips-files-of-retired-site](wait-skips-files-of-retired-site.md): `hawser wait` did not wait for the files of a retired site
 - [wal-reader-behind-two-turns-waits-a-minute](wal-reader-behind-two-turns-waits-a-minute.md): A reader that began to wait during another program's short turn waited for up to 50 s
