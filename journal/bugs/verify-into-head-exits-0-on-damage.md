@@ -6,4 +6,4 @@ Status: fixed
 **Cause.** Every broken pipe counted as success, for every command.
 **Fix.** A report goes on without its reader, and ends with its verdict. Bytes that do not reach theirs, such as an archive, give status 141.
 **Test.** `tests/defects/service/verify-into-head-exits-0-on-damage.sh`, which failed without the fix.
-**Cost.** `hawser status --watch | head` and a version that is printed into `head` now end with 141, as `cat` does.
+**Cost.** A version that is printed into `head` now ends with 141, as `cat` does.

@@ -46,7 +46,7 @@ impl<W: Write> Write for Report<W> {
     }
 }
 
-fn unless_unread(written: io::Result<()>) -> io::Result<()> {
+pub(crate) fn unless_unread(written: io::Result<()>) -> io::Result<()> {
     written.or_else(|error| if error.kind() == io::ErrorKind::BrokenPipe { Ok(()) } else { Err(error) })
 }
 

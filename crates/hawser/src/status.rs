@@ -96,8 +96,9 @@ fn watch(json: bool, look: impl Fn() -> Result<Response>) -> Result<()> {
         let clear = if out.is_terminal() && !json { "\x1b[H\x1b[J" } else { "" };
         let mut screen = Escaping(Vec::from(clear));
         screen.write_all(&page)?;
-        out.write_all(&[&screen.0[..], b"\n"].concat())?;
-        out.flush()?;
+        if let Err(error) = out.write_all(&[&screen.0[..], b"\n"].concat()).and_then(|()| out.flush()) {
+            return Ok(crate::escape::unless_unread(Err(error))?);
+        }
         std::thread::sleep(WATCH_EVERY);
         answer = look();
     }
