@@ -62,7 +62,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K44 | Nodes differ after a power cut and an upgrade | Fixed | `nor_does_one_whose_own_log_has_it_after_a_power_cut`, and [four runs with the real programs](formats.md) |
 | K45 | A second import overlooks a lost attribute | Fixed | `second-import-overlooks-lost-attribute` |
 | K46 | Zeros in a plain archive pass | No fix possible | [The argument holds](#the-arguments-that-no-fix-is-possible) |
-| K47 | A bundle's disks out of order | Fixed | `last-disk-out-of-order-succeeds`. A restart between disks was not tried |
+| K47 | A bundle's disks out of order | Fixed | `last-disk-out-of-order-succeeds`. The order 3, 1, 2 is still not reported as a failure, and a restart between disks was not tried |
 | K48 | `restore --since` misses deletes by a wrong clock | Open | No script |
 | K49 | A conflict copy breaks a bare git repository | Open | No script |
 | K50 | `copy_file_range` stops early off x86-64 | Open | No script |
@@ -159,7 +159,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K141 | A leader that has lost some sites keeps the lead | Not reached | |
 | K142 | A machine's image owns its bucket | Not reached | |
 | K143 | `committed` comes early at an heir | Not reached | |
-| K144 | Three small failures of the console, locks and Samba | Not reached | |
+| K144 | Three small failures of the console, locks and Samba | Not reached | Only the console's [has been mended](bugs/console-page-goes-stale-or-leads-nowhere.md) |
 | K145 | An attribute or a lock file's copy goes with no copy | Open | No script |
 | K146 | A slow new file shows half written | Open | No script |
 | K147 | A restored site serves before it has its own saves | Open | No script |
@@ -168,7 +168,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K150 | Other differences from a local disk | Open | No script. Only Samba's clients now hear of changes: `samba-watcher-misses-changes-from-elsewhere` |
 | K151 | Renames and deletes fail on a full disk | Open | No script |
 | K152 | A version that was saved over stays at its site | Open | No script |
-| K153 | The README says that no known issue loses a save | Open | It still does, though K10 is open |
+| K153 | The README says that no known issue loses a save | Open | That sentence has gone. The promises still mark only some of these breaches |
 | K154 | The audit has excuses that it does not list | Open | No script |
 | K155 | A full primary stops distant sites' sharing | Not reached | |
 | W1 | An old disk may vote | Open | K15 |
