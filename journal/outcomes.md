@@ -159,7 +159,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K141 | A leader that has lost some sites keeps the lead | Not reached | |
 | K142 | A machine's image owns its bucket | Not reached | |
 | K143 | `committed` comes early at an heir | Not reached | |
-| K144 | Three small failures of the console, locks and Samba | Not reached | Only the console's [has been mended](bugs/console-page-goes-stale-or-leads-nowhere.md) |
+| K144 | Three small failures of the console, locks and Samba | Not reached | Only the console's has been mended, by [the changelog](../CHANGELOG.md) |
 | K145 | An attribute or a lock file's copy goes with no copy | Open | No script |
 | K146 | A slow new file shows half written | Open | No script |
 | K147 | A restored site serves before it has its own saves | Open | No script |
