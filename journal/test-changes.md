@@ -445,3 +445,30 @@ Earlier commits that had no verdict by hash:
 | 0eccddac, 1eaa802d, 429fb010, 5f040994, 516efc22, e2755ad9, fe7db6da, cdccbf26, 88d93a0c, fc910467 | They only add tests. The lines that they take from tests are imports and a comment. |
 | 46350b24, 94c0e293, 93610d7d, 277add16, 3ebc9a4a | Benchmarks. `big-move`'s checks have moved into functions, and demand the same. |
 | 2785d69d | The lab's links between machines. On one machine a packet is scheduled as before. |
+
+## From 68b499d0 to 68a85e4f
+
+By a reader who had written none of them. Two are refused, and one in part. Nothing was built, so Rust tests were only read. No file of tests that ffea39cb had is deleted.
+
+| Commit | Verdict |
+|---|---|
+| c17cb792 | **Refused: less strict, and the test was right.** The job beside an NFS listing no longer removes files, so no name can be skipped, and only repeats are tried. The reason given is that listings failed with `ENOENT` before the fix too. Under the old job, 1 of 20 did at 68b499d0, and the other 19 were wrong. With the fix, 19 of 20 fail. `nfs-listing-of-busy-folder-fails` held at 68b499d0, so that known failure is the fix's regression. To mend: fix it, and put the removals back. Until then, run both jobs, and demand exact names of each listing that succeeds. |
+| f8c28c4a | **Refused: less strict, and no reason is given.** `outdated-connection-leaves-log-alone` now lets a checkpoint fail with any `DatabaseError`. That hides "database disk image is malformed", which four old connections say of sound databases, on a site of two. The bug's journal says that they get an I/O error. Probably SQLite holds the new version's index against the old file's size. No commit is lost. To mend: keep such a connection from the index too, and accept only `OperationalError` again. Until then it is an open bug, with the old line as its test. |
+| b1186a58 | **The checker was wrong, as shown below. Refused in part, since the excuse is too wide.** It never asks whether the failed save took effect. If it did not, each node of the site may still tear one read, however much later, until another save returns. To mend: no excuse if a later read at that site shows the header's older version whole, with a guilty history for that. The other limits are right, and seven are planted. |
+| a6ee0057 | **Stricter: the test was wrong.** No acknowledgement is owed past the last real change, so an idle fleet could never reach a late sample. It now demands two commits more, in the same time, and the same bytes afterwards. |
+| a3704bc1 | **As strict, under a new rule.** It demanded that a `close` succeed and save nothing. It now demands the exact text and mode at the other node, as `semantics.md` now says. |
+| 1283137f | Accepted. The two stories of P8 keep their faults and assertions. They look 50 times, where they waited for a loan or a pass that can no longer come. The script that goes counted requests, and also syncs, whose savings 8a94ce7b takes out. |
+| af45e3ab | **Accepted, and the simulator's checks are stricter:** no site is spared the comparison with the reference. Five scripts, seven histories and `previews.rs` go, and each needed a preview. In the histories from seeds each `Preview` has become a `Meet` or a `Talk` of the same sites, `GiveUp` has gone, and no other step has changed. Whether they still reach any bug is untried. The audit keeps its long logs, faults and judge. |
+| 5938b2f4 | Stricter. A known failure that cannot be tried fails the run. The two stages play every script between them, and the older scripts keep their place beside the other tests. `have_ended` asks the same in the same time, and is not misled by a reused id. |
+| 2307154c | Accepted. A lab waits for fanotify groups before it starts, and a request that gets no thread still fails. |
+| ed03550f, 8c8e1c5f | As strict. Only a program's path changes, or a second kept fleet is played too. |
+| 9e95e2a0 | Each name that joins `known-failures` is a new script's. But see c17cb792. |
+| 2619eb13 | Accepted. None of the three lines was in the schema at ffea39cb. |
+| 378264bf | Accepted on its commit's word, that the new story held without its fix. It could have stayed, as a test of P7. |
+| 9a8f0dc0 | Accepted. It drops the new `nfs-rewrite-saves-the-empty-file` and does not say so. That cannot be tried, since libnfs's `O_TRUNC` open gets `EINVAL`. Its suspicion is not refuted: that other sites show a file empty while a workstation rewrites it. |
+| fe26b00b | Stricter. The copy is edited before the same assertions. |
+| c83de144, 767a67ac, 8a94ce7b, 2cefb044, 0f8735d0, 26b42487, c0d11520, 93c5e416, a0b2dc99 | They only add or move tests, change notes, or drop an unused function. |
+
+**A save can take effect after its `close` has failed.** On a site of three, one follower rewrites 12,000 bytes in place, and a reader has the file open on the other.
+Pause the leader, call `close`, and kill the writer's node 40 ms later. The `close` fails with `ECONNABORTED`. The reader then gets 32 old bytes, and once the leader has resumed, 11,968 new ones.
+That happened in four tries of four, and all three nodes ended with the new version. Killed before the `close`, which then fails with `ENOTCONN`, the save never showed, in two of two. The excuse covers that case too.
