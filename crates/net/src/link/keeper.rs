@@ -245,8 +245,12 @@ impl Keeper {
         let mut peers = self.peers.lock();
         let peer = peers.entry(site).or_default();
         if let Some(old) = &peer.link {
-            let is_kept = old.dialler < dialler && old.is_younger_than(CROSSING)
-                || !peer.turn.is_zero() && old.is_younger_than(peer.turn);
+            // The other end knows nothing of turns. If one settled a crossing, each end could close the link that the other keeps.
+            let is_kept = if old.dialler != dialler && old.is_younger_than(CROSSING) {
+                old.dialler < dialler
+            } else {
+                !peer.turn.is_zero() && old.is_younger_than(peer.turn)
+            };
             if is_kept && peer.health() == Health::Well {
                 return Ok(());
             }
@@ -360,6 +364,52 @@ impl Keeper {
             } else if pulse.owes_answer(now) {
                 held.carrier.signal(Frame::Pong);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hawser_model::NodeId;
+    use hawser_trust::Credentials;
+
+    use super::*;
+
+    /// Who dialled the link that `me` is left with, once each of `diallers` has opened one with `other`.
+    /// The second part says whether it is the first of them.
+    async fn kept(me: &Credentials, other: Peer, turn: Duration, diallers: [SiteId; 2]) -> (SiteId, bool) {
+        let net = Net::bind("127.0.0.1:0", me.identity(NodeId(1))).await.unwrap();
+        let links = net.open_links(None);
+        let [first, _] = diallers.map(|dialler| {
+            let wire = Wire {
+                readers: vec![Box::new(tokio::io::empty())],
+                writers: vec![Box::new(tokio::io::sink())],
+                peer: Some(other),
+                round_trip: Duration::ZERO,
+                path: None,
+            };
+            links.keeper.clone().adopt(other.site, dialler, wire).unwrap();
+            links.set_taking_turns(&[(other.site, turn)].into());
+            links.keeper.peers.lock()[&other.site].link.as_ref().unwrap().closed.clone()
+        });
+        let peers = links.keeper.peers.lock();
+        (peers[&other.site].link.as_ref().unwrap().dialler, !first.is_cancelled())
+    }
+
+    #[tokio::test]
+    async fn a_turn_holds_off_a_twin_but_has_no_say_in_a_crossing() {
+        let bergen = Credentials::found_fleet("bergen".parse().unwrap());
+        let skarv = bergen.for_site(&"skarv".parse().unwrap()).unwrap();
+        let turn = Duration::from_secs(600);
+        for (me, other) in [(&bergen, &skarv), (&skarv, &bergen)] {
+            let (here, other) = (me.identity(NodeId(1)).me.site, other.identity(NodeId(2)).me);
+            for diallers in [[here, other.site], [other.site, here]] {
+                for turn in [Duration::ZERO, turn] {
+                    assert_eq!(kept(me, other, turn, diallers).await.0, here.min(other.site));
+                }
+            }
+            assert!(kept(me, other, turn, [other.site; 2]).await.1);
+            assert!(!kept(me, other, Duration::ZERO, [other.site; 2]).await.1);
         }
     }
 }
