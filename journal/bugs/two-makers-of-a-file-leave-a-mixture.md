@@ -7,8 +7,8 @@ Status: fixed
 
 **Cause.** A creation is no truncation, since another node may write first. So the maker's whole file was applied as a patch.
 
-**Fix.** What such a maker writes is a rewrite if it meets another node's, as after a truncation that has been saved (`fs/src/open/truncation.rs`).
+**Fix.** If such a maker's whole file clashes with another node's rewrite, it is saved without the other's bytes (`fs/src/open/truncation.rs`). A first, wider rule lost data: see `maker-wipes-out-another-nodes-save`.
 
 **Test.** The script of this name, and `crates/fs/tests/fs/truncation.rs`.
 
-**Cost.** None.
+**Cost.** The other version stays as a conflict copy.

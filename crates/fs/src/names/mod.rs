@@ -5,6 +5,8 @@ pub(crate) mod nameless;
 pub(crate) mod respelling;
 pub(crate) mod staged;
 
+use std::sync::atomic::Ordering;
+
 use bytes::Bytes;
 use hawser_model::{Attrs, Body, Content, Kind, Name, Seen};
 use hawser_site::{Found, View};
@@ -137,9 +139,7 @@ impl FileSystem {
         if state.unsaved.is_none() {
             self.stage(&handle, &mut state, &nothing).expect("nothing needs no room");
             state.progress.note_fresh_start(handle.id);
-            if access.truncate && !access.append {
-                handle.begins_rewrite(&mut state, &site.view());
-            }
+            handle.has_just_made.store(access.truncate && !access.append, Ordering::Relaxed);
         }
         Ok(handle.opened(&state, false))
     }

@@ -71,8 +71,8 @@ pub(crate) struct State {
     pub unshown_changes: Vec<AttrChange>,
     /// See [`hawser_tree::LastShown::has_other_access`].
     pub has_other_access: bool,
-    /// It is a conflict copy because it was renamed over one while it was open, and so has lost no name to take back.
-    pub has_replaced_copy: bool,
+    /// It is a conflict copy with no name to take back: while open, it was renamed over one, or came back as one after its removal.
+    pub has_lost_no_name: bool,
     /// Up to this it needs no room under a quota.
     pub size_at_open: u64,
     /// How far the site log had got when `item` was read.
@@ -132,6 +132,8 @@ pub(crate) struct Unsaved {
     pub truncated: Option<Truncated>,
     /// Likewise, if its first writer had emptied the file, and an earlier save has taken that truncation along.
     pub refilled: Option<Truncated>,
+    /// They began as the first writes to an empty file, by a handle that had created it with `O_TRUNC`.
+    pub is_makers: bool,
     /// What its ranges were written over.
     pub overwritten: Overwritten,
     /// Those who made them, or may have.
@@ -158,6 +160,7 @@ impl Unsaved {
             overwrites: false,
             truncated: None,
             refilled: None,
+            is_makers: false,
             overwritten: Overwritten::default(),
             programs: HashSet::new(),
             refused: None,
@@ -185,7 +188,7 @@ impl OpenFile {
             shown: true,
             unshown_changes: Vec::new(),
             has_other_access: false,
-            has_replaced_copy: false,
+            has_lost_no_name: false,
             size_at_open: content.size,
             position,
             _pin,
@@ -335,7 +338,7 @@ impl State {
             let has_just_replaced = !self.item.is_copy
                 && item.seen.object != self.item.seen.object
                 && rows.tree().interrupted_on(self.item.ino) != Some(site.node());
-            self.has_replaced_copy = item.is_copy && (self.has_replaced_copy || has_just_replaced);
+            self.has_lost_no_name = item.is_copy && (self.has_lost_no_name || has_just_replaced);
             // Equal files under one name show as one, under the least number. They may part again,
             // and the handles must then be left with their own.
             self.item = Item { ino: self.item.ino, ..item };

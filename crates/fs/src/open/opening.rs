@@ -175,6 +175,7 @@ impl FileSystem {
             run: Mutex::default(),
             has_written: false.into(),
             has_just_emptied: false.into(),
+            has_just_made: false.into(),
             habit: Mutex::default(),
             knows_content: (access.read && !unread).into(),
             locks_database: false.into(),

@@ -27,8 +27,8 @@ pub(crate) struct Overwritten {
     /// By the range's start: its end, and that content. No two overlap.
     ranges: BTreeMap<u64, (u64, Content)>,
     pins: HashMap<Content, SitePin>,
-    /// A store into a mapping [is known to cover](FileSystem::store_covers_later_save) a later save.
-    pub has_late_store: bool,
+    /// The stage covers a later save whatever its ranges say, as [a store into a mapping](FileSystem::store_covers_later_save) can.
+    pub is_known_to_cover: bool,
 }
 
 impl Overwritten {
@@ -107,7 +107,7 @@ impl FileSystem {
         let Some(unsaved) = state.unsaved.as_ref().filter(|_| state.database.is_none()) else {
             return Ok(false);
         };
-        if unsaved.overwritten.has_late_store {
+        if unsaved.overwritten.is_known_to_cover {
             return Ok(true);
         }
         let (site, present) = (&self.0.site, state.base());

@@ -112,7 +112,7 @@ impl FileSystem {
             unsaved.writers.keys().all(|id| self.0.handles.get(*id).is_ok_and(|it| !has_read(&it)));
         let is_plain =
             state.holders.is_empty() && state.unshown_changes.is_empty() && state.database.is_none();
-        if !is_blind || !is_plain || state.has_replaced_copy || state.size() == state.base().size {
+        if !is_blind || !is_plain || state.has_lost_no_name || state.size() == state.base().size {
             return None;
         }
         let rows = self.0.site.view();

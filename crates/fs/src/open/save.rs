@@ -118,9 +118,12 @@ impl FileSystem {
             return Ok(Attempt::Overtaken);
         }
         let size = state.size();
-        let spared = state.order_truncation(&rows);
+        let mut spared = state.order_truncation(&rows);
         drop(rows);
-        let spared = if self.covers_later_save(&state).await? { Spared::Copy } else { spared };
+        if self.covers_later_save(&state).await? {
+            spared = Spared::Copy;
+            state.keep_makers_file_apart(&site.view());
+        }
         let has_gained = matches!(spared, Spared::Tail(_)) || state.size() != size;
         let is_whole = occasion != Occasion::StageFull && spared == Spared::Nothing;
         let own_side =
@@ -329,6 +332,7 @@ impl FileSystem {
             let name = Address::new(&self.0.site.view(), &at, |_| None);
             self.announce_removal(emptier, &at, name).await;
         }
+        let outlives_removal = file.outlives_removal(&self.0.site, state);
         let save = Save {
             ino,
             content,
@@ -337,12 +341,12 @@ impl FileSystem {
             built_on: Some(state.base()),
             manner,
             overwrites,
-            keeps_present: spared == Spared::Copy || file.outlives_removal(&self.0.site, state),
+            keeps_present: spared == Spared::Copy || outlives_removal,
             basis: unsaved.basis.or(Some(seen.into())),
             refills: writers().find_map(|handle| handle.read_before).filter(|_| state.base().size == 0),
             is_blind: blind.is_some() || writers().count() < unsaved.writers.len(),
             held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
-            reclaim: unsaved.by_real_name && !state.has_replaced_copy,
+            reclaim: unsaved.by_real_name && !state.has_lost_no_name,
             last_shown: Some(Box::new(LastShown { changes, has_other_access, ..LastShown::of(&state.item) })),
             writing,
             public: None,
@@ -357,8 +361,9 @@ impl FileSystem {
             Err(CallError::Forgotten) => self.recover(unsaved.uid, &state.item, save, cargo).await,
             result => result,
         };
-        if saved.is_ok() {
+        if let Ok(item) = &saved {
             state.progress.told = writing;
+            state.has_lost_no_name |= outlives_removal && item.as_ref().is_some_and(|item| item.is_copy);
         }
         Ok(saved)
     }
@@ -449,7 +454,7 @@ impl FileSystem {
         let rows = site.view();
         let view = rows.tree();
         // Another site may have taken the name back already.
-        let by_real_name = by_real_name && !state.has_replaced_copy;
+        let by_real_name = by_real_name && !state.has_lost_no_name;
         let at =
             if by_real_name { view.locate_original(state.item.ino) } else { view.locate(state.item.ino) };
         if let Some(at) = at {

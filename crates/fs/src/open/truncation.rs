@@ -4,14 +4,13 @@
 //! what another node has saved since then came after it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use hawser_model::Content;
 use hawser_site::View;
 use hawser_tree::{LastSaves, Manner};
 
-use crate::open::file::{State, Unsaved};
-use crate::open::handles::Handle;
+use crate::open::file::State;
+use crate::open::stage::Piece;
 
 /// The file as a staged truncation found it.
 #[derive(Clone, Copy)]
@@ -30,15 +29,6 @@ pub(crate) enum Spared {
     Copy,
 }
 
-impl Handle {
-    /// It has created the file with `O_TRUNC`. That cuts nothing, but what it writes is a rewrite if it meets another node's.
-    pub fn begins_rewrite(&self, state: &mut State, rows: &View) {
-        self.has_just_emptied.store(true, Ordering::Relaxed);
-        let created = state.as_truncated(rows);
-        state.unsaved.iter_mut().for_each(|unsaved| unsaved.refilled = Some(created));
-    }
-}
-
 impl State {
     /// `rows` must be those that it has last observed.
     pub fn as_truncated(&self, rows: &View) -> Truncated {
@@ -47,8 +37,7 @@ impl State {
 
     /// A rewrite whose truncation has been saved already is still one, when it meets another node's.
     fn empty_again(&mut self, rows: &View) {
-        let refills = |it: &Unsaved| it.truncated.is_none() && it.stage.size(0) > 0;
-        let Some(unsaved) = self.unsaved.as_mut().filter(|it| self.shown && refills(it)) else {
+        let Some(unsaved) = self.unsaved.as_mut().filter(|it| self.shown && it.truncated.is_none()) else {
             return;
         };
         let is_rewritten = |then: &mut Truncated| {
@@ -59,6 +48,21 @@ impl State {
         if unsaved.truncated.is_some() {
             Arc::get_mut(&mut unsaved.stage).expect("no save is in progress").leave_out_base();
             unsaved.overwritten.remove(0..u64::MAX);
+            self.pages.outdate();
+        }
+    }
+
+    /// Call it when the present version is to stay as a conflict copy. If that is a rewrite, and the file's maker
+    /// has staged a whole file too, none of it is mixed in.
+    pub fn keep_makers_file_apart(&mut self, rows: &View) {
+        let Some(unsaved) = self.unsaved.as_mut().filter(|it| it.is_makers && it.truncated.is_none()) else {
+            return;
+        };
+        let size = unsaved.stage.size(0);
+        let has_gap = unsaved.stage.pieces(size, 0..size).iter().any(|piece| matches!(piece, Piece::Base(_)));
+        if !has_gap && rows.tree().last_saves(self.item.ino).latest == Some(Manner::Rewrite) {
+            Arc::get_mut(&mut unsaved.stage).expect("no save is in progress").leave_out_base();
+            unsaved.overwritten.is_known_to_cover = true;
             self.pages.outdate();
         }
     }

@@ -141,7 +141,7 @@ impl FileSystem {
         }
         let is_late = self.store_covers_later_save(&state, &edit, was).await;
         let mut staged = self.stage_from(source, handle, &mut state, &edit);
-        state.unsaved.iter_mut().for_each(|unsaved| unsaved.overwritten.has_late_store |= is_late);
+        state.unsaved.iter_mut().for_each(|unsaved| unsaved.overwritten.is_known_to_cover |= is_late);
         let unsaved_bytes = state.unsaved.as_ref().map_or(0, |unsaved| unsaved.stage.room_needed());
         drop(state);
         let mut room = self.0.site.search_for_room(Some(handle.uid), unsaved_bytes);
@@ -211,6 +211,7 @@ impl FileSystem {
         }
         let empties = matches!(edit, Edit::Truncate(0));
         handle.has_just_emptied.store(empties, Ordering::Relaxed);
+        unsaved.is_makers |= handle.has_just_made.swap(false, Ordering::Relaxed) && base.size == 0;
         unsaved.refilled = truncated.take_if(|_| refills).or(unsaved.refilled);
         unsaved.truncated = unsaved.truncated.filter(|_| !empties).or(truncated);
         match edit {

@@ -70,6 +70,22 @@ async fn writes_that_the_remover_could_not_read_bring_the_file_back() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_comes_back_as_a_copy_stays_one() {
+    let (_group, [a, b, _]) = site().await;
+    a.put("log", "0").await;
+    let logger = a.open_name("log", APPEND).await;
+    a.append(logger, "1").await;
+    b.put("next", "next").await;
+    rename(&b, "next", "log", RenameMode::Replace).await;
+    for line in ["2", "3"] {
+        a.sync(logger).await.unwrap();
+        a.append(logger, line).await;
+    }
+    a.finish(logger).await;
+    assert_eq!(b.texts().await, ["next", "0123"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn writes_that_it_could_read_or_that_came_later_go_with_the_file() {
     let (group, [a, b, _]) = site().await;
     a.put("later", "0").await;

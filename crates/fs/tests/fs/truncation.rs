@@ -98,6 +98,25 @@ async fn so_it_is_with_a_files_maker() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_files_maker_wipes_out_nothing_that_another_node_has_saved() {
+    for (mine, theirs, left) in [(0, 1, &["abbb"][..]), (0, 0, &["a", "bbb"]), (1, 0, &["bab", "bbb"])] {
+        for is_creation_saved in [false, true] {
+            let (_group, [a, b, _]) = site().await;
+            let maker = a.create(USER, hawser_tree::Ino::ROOT, b"f", 0o644, REWRITE).await.unwrap().handle;
+            if is_creation_saved {
+                a.sync(maker).await.unwrap();
+            }
+            let other = b.open_name("f", REWRITE).await;
+            a.write(maker, mine, "a").await;
+            b.write(other, theirs, "bbb").await;
+            b.finish(other).await;
+            a.finish(maker).await;
+            assert_eq!(b.texts().await, left);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn another_programs_close_unlock_or_fsync_does_not_make_it_a_version() {
     for way in ["close", "unlock", "fsync"] {
         let (group, [node]) = site().await;

@@ -167,7 +167,7 @@ impl Edit<'_, '_> {
             successor.as_ref().is_some_and(|file| has_gone(file) && !self.may_displace(file, save))
                 && view.object(place.parent).is_some_and(|parent| parent.is_directory())
         });
-        self.prepare_to_revive(left_behind.unwrap_or(&branch.place).parent);
+        self.prepare_to_revive(left_behind.unwrap_or(&branch.place).parent, false);
         handles.into_iter().chain([basis]).for_each(|seen| self.reclaim_number(seen, save.ino));
         if let Some(place) = left_behind {
             self.add(place.clone(), inode, None);
@@ -217,7 +217,7 @@ impl Edit<'_, '_> {
     fn save_afresh(&mut self, save: &Save, last: &LastShown) -> Result<Ino, CallError> {
         let parent = self.tree.view().object(last.place.parent);
         require(parent.is_some_and(|parent| parent.is_directory()), CallError::Forgotten)?;
-        self.prepare_to_revive(last.place.parent);
+        self.prepare_to_revive(last.place.parent, self.tree.view().was_unlinked(save.ino));
         // The old number may be waiting on a deleted version, to be revived with it.
         let ino = self.tree.header.next_ino();
         self.add(last.place.clone(), brought_back(ino, last.attrs.clone(), save), None);
@@ -228,7 +228,8 @@ impl Edit<'_, '_> {
 
     /// Directories that are about to be revived come back as newcomers, so that one which merges with
     /// a shown directory changes neither that one's inode number nor its spelling.
-    fn prepare_to_revive(&mut self, mut directory: ObjectId) {
+    /// With `gives_way`, one that cannot merge with what has its name comes back as a conflict copy.
+    fn prepare_to_revive(&mut self, mut directory: ObjectId, gives_way: bool) {
         let (mut ascent, mut hidden) = (Ascent::default(), Vec::new());
         loop {
             let mut record = self.tree.view().record(ascent.pass(directory));
@@ -243,12 +244,22 @@ impl Edit<'_, '_> {
         let view = self.tree.view();
         let mut dir = view.directory_of(directory);
         for (seen, from) in hidden.into_iter().rev() {
-            let shown = dir.and_then(|dir| view.things(&dir, &view.key(&from.name)).into_iter().next());
-            let Some(shown) = shown.filter(Thing::is_directory) else { break };
-            dir = Some(shown.as_directory());
-            if shown.name != from.name {
-                let (to, passage) = (Place { name: shown.name, ..from }, Passage::default());
-                self.first.push(Op { seen, action: Action::Move { from, to, pin: false, passage } });
+            let Some(parent) = dir.take() else { break };
+            let Some(shown) = view.things(&parent, &view.key(&from.name)).into_iter().next() else { break };
+            let revived = view.object(seen.object).and_then(|object| {
+                Some(Face::new(seen.object, &object, &view.find(&object, seen)?, shown.ino()))
+            });
+            let (name, pin) = match revived.filter(|face| gives_way && !face.merges_with(shown.leader())) {
+                Some(face) => (view.free_copy_name(&parent, &face, &[]), true),
+                None if shown.is_directory() => {
+                    dir = Some(shown.as_directory());
+                    (shown.name, false)
+                }
+                None => break,
+            };
+            if name != from.name {
+                let (to, passage) = (Place { name, ..from }, Passage::default());
+                self.first.push(Op { seen, action: Action::Move { from, to, pin, passage } });
             }
         }
     }
