@@ -99,7 +99,7 @@ fn beside(evidence: &Evidence, saved: Saved, look: Look) -> bool {
 /// Whether `saved` can have taken effect in the middle of this read, though its call had failed before.
 ///
 /// A node can die after it has passed a `close` or `fsync` on, and the site then applies that when it can. That happens once:
-/// not after the reader's node has shown it, or torn a read, and not after another save has returned.
+/// not after the reader's node has shown it, or torn a read, and not after another save has returned. The old version is then gone.
 fn lands_during(evidence: &Evidence, saved: Saved, look: Look) -> bool {
     let is_between = |call: &Call| saved.call.end < call.start && evidence.before(call.end, look.call.start);
     let settles_it = |call: &Call| match call.outcome {
@@ -107,14 +107,18 @@ fn lands_during(evidence: &Evidence, saved: Saved, look: Look) -> bool {
         Outcome::Saw(Seen::Torn(_)) => call.node == look.call.node,
         _ => matches!(call.op, Op::Save(_)) && call.site() == look.call.site() && call.acknowledged(),
     };
+    let disproves_it = |call: &Call| {
+        let is_old = matches!((&call.outcome, look.seen), (Outcome::Saw(Seen::Whole(now)), Seen::Torn(Some(then))) if *now == then);
+        let lag = if call.node == look.call.node { 0 } else { NODE_LAG };
+        is_old && call.site() == look.call.site() && evidence.before(look.call.end + lag, call.start)
+    };
     saved.save.pattern.in_place()
         && saved.lost_its_mount_in(&["close", "fsync"])
         && matches!(look.call.op, Op::Read(_))
         && saved.call.site() == look.call.site()
-        && !evidence
-            .calls
-            .iter()
-            .any(|call| is_between(call) && settles_it(call) && call.op.path() == look.path)
+        && !evidence.calls.iter().any(|call| {
+            (is_between(call) && settles_it(call) || disproves_it(call)) && call.op.path() == look.path
+        })
 }
 
 /// Whether `saved` can account for what was seen.

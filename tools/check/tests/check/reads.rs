@@ -57,9 +57,16 @@ fn a_save_in_progress_shows_only_at_its_own_site() {
 #[test]
 fn a_save_whose_node_died_in_its_close_may_tear_one_read_at_its_own_site() {
     let torn = Seen::Torn(Some(Version(1)));
-    for flaw in
-        ["elsewhere", "shown before", "torn before", "saved since", "replaced", "acknowledged", "refused"]
-    {
+    for flaw in [
+        "elsewhere",
+        "shown before",
+        "torn before",
+        "saved since",
+        "replaced",
+        "acknowledged",
+        "refused",
+        "undone",
+    ] {
         only_if_guilty(WholeVersions, |story, guilty| {
             let has = |it| guilty && flaw == it;
             story.fault(FaultKind::FullDisk, &["ship-1"], 4.9, 5.2);
@@ -80,6 +87,9 @@ fn a_save_whose_node_died_in_its_close_may_tear_one_read_at_its_own_site() {
                 story.ends_with(OWN, 3);
             }
             story.read(6.0, if has("elsewhere") { "shore-1" } else { "ship-2" }, OWN, torn);
+            if has("undone") {
+                story.read(7.0, "ship-2", OWN, whole(1));
+            }
         });
     }
 }
