@@ -45,7 +45,7 @@ done
 does idle "for name, db in old.items():
     assert attempt(db, NAMES) in (None, [('keel',)]), name
     assert attempt(db, \"insert into part values('idle', '')\") is None, name
-    attempt(db, 'pragma wal_checkpoint(truncate)', sqlite3.DatabaseError); db.close()" || shows "an old connection has used the new version's log"
+    attempt(db, 'pragma wal_checkpoint(truncate)', sqlite3.${CHECKPOINT_REFUSAL:-DatabaseError}); db.close()" || shows "an old connection has used the new version's log"
 does idle "pooled.execute(ADD); pooled.close()" || shows "an old connection has broken another of its program"
 must does fresh "[db.close() for db in new]"
 

@@ -11,18 +11,25 @@
 sites bergen
 B=$(mnt bergen-1)
 serve_nfs /ships
-must mkdir "$B/hulls"
-must touch "$B"/hulls/frame-{1000..1599}
+must mkdir "$B"/{hulls,decks}
+must touch "$B"/{hulls,decks}/frame-{1000..1599}
 control || beside python3 -c 'import sys, time
 for count in range(3000):
     open(f"{sys.argv[1]}/a-scratch-{count}", "w").close()
     time.sleep(0.01)' "$B/hulls"
+control || beside python3 -c 'import os, sys
+names = [f"{sys.argv[1]}/a-scratch-{count}" for count in range(20)]
+while True:
+    for name in names: open(name, "w").close()
+    for name in names: os.unlink(name)' "$B/decks"
 
+# That a listing of decks/ can fail is nfs-listing-of-busy-folder-fails.
 must by 7001 "
 LIBRARY.nfs_readdir.restype = ctypes.POINTER(ctypes.c_char_p * 2)
-for _ in range(5):
+for path in ['/hulls', '/decks'] * 5:
     folder, names = ctypes.c_void_p(), []
-    nfs.call('opendir', '/hulls', ctypes.byref(folder))
+    try: nfs.call('opendir', path, ctypes.byref(folder))
+    except FileNotFoundError: assert path == '/decks'; continue
     while entry := LIBRARY.nfs_readdir(nfs.context, folder): names.append(entry.contents[1])
     names = [name for name in names if name.startswith(b'frame')]
     if len(names) != 600 or len(set(names)) != 600: print('a listing lacks', 600 - len(set(names)), 'drawings and repeats', len(names) - len(set(names)))"
