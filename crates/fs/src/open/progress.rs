@@ -121,6 +121,10 @@ impl Writer {
         }
     }
 
+    fn patches(&self) -> bool {
+        self.change == Change::Rewritten && !self.writes_all()
+    }
+
     /// Whether it seems to be writing all of the file, and not only some records in it.
     fn writes_all(&self) -> bool {
         self.began_afresh || self.began_at_top
@@ -180,9 +184,18 @@ impl Progress {
     /// might never all be between two changes, so they speak for one another.
     pub fn speaks_for(&self, handle: HandleId, could_be_mapped: bool, other: HandleId) -> bool {
         let has_offsets = self.writers.get(&handle).is_some_and(|own| own.change >= Change::Grown);
-        let is_shared = |it: &Writer| could_be_mapped && it.wrote_back || has_offsets && !it.writes_all();
+        // A file that somebody patches has records, and the first of those is at its top.
+        let patches = self.writers.get(&handle).is_some_and(Writer::patches);
+        let is_shared = |it: &Writer| {
+            could_be_mapped && it.wrote_back || has_offsets && !it.writes_all() || patches && !it.began_afresh
+        };
         handle == other
             || self.refusal(other, false).is_none() && self.writers.get(&other).is_some_and(is_shared)
+    }
+
+    /// Whether those that are unfinished have each changed some records in the middle.
+    pub fn only_patches(&self) -> bool {
+        self.unfinished().map(|id| &self.writers[&id]).all(Writer::patches)
     }
 
     pub fn is_half_way(&self, writer: HandleId) -> bool {

@@ -574,5 +574,11 @@ fn writing(state: &mut State, role: Role, is_asked: bool) -> Writing {
     };
     let is_finished = is_asked && fate == Fate::Sealed && state.progress.is_closed_by_all();
     let includes_save = state.progress.includes_save && fate.is_half();
-    Writing { is_unasked: !is_asked, includes_save, is_finished, fate }
+    Writing {
+        is_unasked: !is_asked,
+        includes_save,
+        is_finished,
+        fate,
+        only_patches: fate.is_half() && state.progress.only_patches(),
+    }
 }

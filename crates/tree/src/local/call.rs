@@ -264,6 +264,9 @@ pub struct Writing {
     pub is_finished: bool,
     /// What becomes of it if its node dies.
     pub fate: Fate,
+    /// Its programs change only some records of it, so another's sync may finish it.
+    #[serde(with = "hawser_model::Added::<5234>")]
+    pub only_patches: bool,
 }
 
 /// What becomes of held content when no program is left to finish it.

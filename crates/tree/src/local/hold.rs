@@ -107,7 +107,11 @@ impl Edit<'_, '_> {
             self.keep_new(face.ino, false);
             self.slot(slot).hold.iter_mut().for_each(Hold::call_saved);
             match self.slot(slot).hold.take_if(|_| is_broken_off) {
-                Some(hold) => self.set_aside_rewrite(slot, hold, None),
+                Some(hold) => {
+                    let open_on =
+                        hold.holders.iter().map(|(by, _)| *by).find(|by| ![node, NO_NODE].contains(by));
+                    self.set_aside_rewrite(slot, hold, open_on)
+                }
                 None => _ = self.end_hold(slot, |by| ends(face, by)),
             }
             self.slot(slot).hold.iter_mut().for_each(Hold::forget_finished);

@@ -46,7 +46,9 @@ impl View<'_> {
 
     /// Whether `save` only adds to a half that another node has left. That must not take the name by it.
     pub(super) fn builds_on_anothers_half(&self, save: &Save) -> bool {
+        let has_bytes = || self.stat(save.ino).is_ok_and(|half| half.body.bytes_apart().is_some());
         save.overwrites != Overwrites::All
+            && (save.manner != crate::Manner::Rewrite || has_bytes())
             && self.interrupted_on(save.ino).zip(save.node()).is_some_and(|(writer, saver)| writer != saver)
     }
 

@@ -138,7 +138,7 @@ impl Hold {
     pub fn after_save(mut self, node: NodeId, mut writing: Writing) -> Self {
         self.rewriters.retain(|other| *other != node && self.holders.iter().any(|(by, _)| by == other));
         let joins_rewrite = !self.rewriters.is_empty() && !writing.is_unasked;
-        let is_half = writing.fate.is_half();
+        let is_half = writing.fate.is_half() && !writing.only_patches;
         if !self.rewriters.is_empty()
             && self.writing.fate.is_half()
             && matches!(writing.fate, Fate::Sealed | Fate::Unfinished)
