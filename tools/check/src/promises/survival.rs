@@ -157,7 +157,15 @@ fn check_moved(
     // A delete gives way only to a concurrent edit or move, and only concurrent edits make copies.
     let one_site = changes.iter().all(|call| call.site() == changes[0].site());
     let only_deleted = changes.iter().filter(|call| !is_delete(call)).count() == 1;
-    let deleted = changes.iter().any(|call| is_delete(call) && call.acknowledged());
+    // A delete cannot have seen what a neighbour had only staged, so that save counts as the later call.
+    let is_overtaken = |delete: &Call| {
+        let mut kept =
+            saves.iter().filter(|saved| places.contains_key(&saved.save.version)).map(|it| it.call);
+        kept.any(|save| {
+            save.site() == delete.site() && save.node != delete.node && evidence.overlap(save, delete)
+        })
+    };
+    let deleted = changes.iter().any(|call| is_delete(call) && call.acknowledged() && !is_overtaken(call));
     let edits = saves.iter().filter(|saved| saved.save.parent.is_some()).count();
     let most = if deleted && (one_site || only_deleted) {
         0

@@ -163,6 +163,18 @@ fn a_deleted_file_comes_back_only_for_a_concurrent_change() {
 }
 
 #[test]
+fn at_one_site_only_a_neighbours_save_that_was_under_way_outlives_a_delete() {
+    for (at, node) in [(1.05, "ship-1"), (1.2, "ship-2")] {
+        only_if_guilty(NoNeedlessConflict, |story, guilty| {
+            let (at, node) = if guilty { (at, node) } else { (1.05, "ship-2") };
+            story.save(1.0, "ship-1", FILE, 1, None, Create);
+            story.call(at, node, Op::Delete(FILE.into()), Outcome::Done);
+            story.ends_with(FILE, 1);
+        });
+    }
+}
+
+#[test]
 fn a_new_file_keeps_its_place_however_long_its_node_was_away() {
     only_if_guilty(ValidTree, |story, guilty| {
         story.fault(FaultKind::Isolate, &["ship-1"], 4.0, 16.0);
