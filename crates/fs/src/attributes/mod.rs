@@ -340,7 +340,8 @@ impl FileSystem {
         if is_acl(&name) {
             return self.set_acl(caller, ino, name, value, false).await;
         }
-        let _claim = self.claim_for_stream(caller, ino, &name).await?;
+        let _claim =
+            self.claim_for_stream(caller, ino, &name, value.as_ref().map_or(0, |it| it.len())).await?;
         let Some(must_exist) = must_exist else {
             return self.change_attrs(caller, ino, vec![AttrChange::Xattr { name, value }], None).await;
         };

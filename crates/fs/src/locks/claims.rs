@@ -11,7 +11,7 @@
 //!
 //! So while `cp` has `solver` open on one node, starting it on another locks it, hears of that claim, unlocks it and fails.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -93,6 +93,8 @@ impl Use {
 #[derive(Default)]
 pub(crate) struct Claims {
     table: Arc<Mutex<Table>>,
+    /// The Samba clients that have begun to save a stream, and of which file, latest first.
+    pub stream_writers: Mutex<VecDeque<(Option<Process>, Ino)>>,
     has_served_samba: AtomicBool,
     /// Whether every node has heard of this one's latest lock on the root. Held while that is taken.
     is_samba_announced: tokio::sync::Mutex<bool>,
@@ -148,7 +150,7 @@ impl Claims {
     }
 
     /// Each once.
-    fn uses_of(&self, file: Ino) -> Vec<Use> {
+    pub fn uses_of(&self, file: Ino) -> Vec<Use> {
         let mut uses = Vec::new();
         for (held, _) in self.table.lock().held.get(&file).into_iter().flat_map(HashMap::values) {
             if !uses.contains(held) {

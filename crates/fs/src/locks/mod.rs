@@ -103,6 +103,7 @@ impl FileSystem {
         if is_first {
             self.note_if_outdated(&handle, &request);
         }
+        handle.backoff.lock().may_write |= mode == Mode::Exclusive;
         handle.closed_since_lock.store(false, Ordering::Relaxed);
         // Again, since another thread of the process may have closed a descriptor meanwhile.
         file.lock_owners.lock().insert(owner, handle.id);

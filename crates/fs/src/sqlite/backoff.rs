@@ -43,6 +43,8 @@ const MAKE_UP_PER_ASK: Duration = Duration::from_secs(2);
 pub(crate) struct Backoff {
     /// The name whose log it must keep away from, if it was [outdated](super::outdated) at its last lock.
     pub(super) lost_name: Option<Address>,
+    /// Whether it has taken an exclusive lock since then.
+    pub may_write: bool,
     refusals: usize,
     to_cut_short: u8,
     answered_at: Option<Instant>,
@@ -56,7 +58,7 @@ pub(crate) struct Backoff {
 
 impl Backoff {
     fn end(&mut self) {
-        *self = Self { lost_name: self.lost_name, ..Self::default() };
+        *self = Self { lost_name: self.lost_name, may_write: self.may_write, ..Self::default() };
     }
 
     /// The connection has had the last answer of a try.

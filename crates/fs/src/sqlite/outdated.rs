@@ -9,7 +9,7 @@ use std::sync::Arc;
 use hawser_site::Family;
 use hawser_tree::{At, Companion, Item};
 
-use super::is_on_database;
+use super::{Backoff, is_on_database};
 use crate::callers::process::Process;
 use crate::editors::Address;
 use crate::open::handles::Handle;
@@ -47,7 +47,8 @@ impl FileSystem {
     pub(crate) fn note_if_outdated(&self, handle: &Handle, request: &LockRequest) {
         if begins_use(request) {
             let lost = self.lost_name(handle);
-            handle.backoff.lock().lost_name = lost;
+            let mut connection = handle.backoff.lock();
+            (connection.lost_name, connection.may_write) = (lost, false);
         }
     }
 
@@ -79,7 +80,9 @@ impl FileSystem {
     /// A journal may be read, since that is how SQLite learns that it is not hot. No query is answered from it.
     pub(crate) fn check_read_by_connection(&self, handle: &Handle, file: &Item) -> Result<()> {
         match Companion::of(&file.place.name).and_then(|_| self.log_opened_by(handle)) {
-            Some((Companion::Wal, database)) => self.refuse_if_outdated(handle.process, database),
+            Some((Companion::Wal, database)) => {
+                self.refuse_if_outdated(handle.process, (Companion::Wal, database))
+            }
             _ => Ok(()),
         }
     }
@@ -89,27 +92,30 @@ impl FileSystem {
         let log = Companion::of(&file.place.name).and_then(|_| self.log_opened_by(handle));
         let lost = handle.backoff.lock().lost_name;
         let recovered = lost.filter(|name| !self.logs_open_beside(handle.process, *name).is_empty());
-        let database = log.map(|(_, database)| database).or(recovered);
-        database.map_or(Ok(()), |database| self.refuse_if_outdated(handle.process, database))
+        let log = log.or(recovered.map(|database| (Companion::Wal, database)));
+        log.map_or(Ok(()), |log| self.refuse_if_outdated(handle.process, log))
     }
 
     /// An empty log or journal is no database's.
     pub(crate) fn check_removal_by_connection(&self, caller: Caller, at: &At) -> Result<()> {
         let has_bytes = || self.item_at(at).is_some_and(|it| it.body.bytes_apart().is_some());
         match self.log_at(at).filter(|_| has_bytes()) {
-            Some((_, database)) => {
-                self.refuse_if_outdated(self.0.threads.process_of(caller.thread), database)
-            }
+            Some(log) => self.refuse_if_outdated(self.0.threads.process_of(caller.thread), log),
             None => Ok(()),
         }
     }
 
     /// Nothing tells which of a process's connections makes a call, so all are refused while an outdated one has its lock.
-    fn refuse_if_outdated(&self, process: Option<Process>, database: Address) -> Result<()> {
-        let outdated = self
-            .0
-            .handles
-            .those(|it| it.process == process && is_among(database, it.backoff.lock().lost_name.as_slice()));
+    /// But SQLite changes no journal under a shared lock, so that is another connection's doing.
+    fn refuse_if_outdated(
+        &self,
+        process: Option<Process>,
+        (kind, database): (Companion, Address),
+    ) -> Result<()> {
+        let may_be_caller = |it: &Backoff| {
+            is_among(database, it.lost_name.as_slice()) && (it.may_write || kind != Companion::Journal)
+        };
+        let outdated = self.0.handles.those(|it| it.process == process && may_be_caller(&it.backoff.lock()));
         let has_lock = |handle: &Arc<Handle>| {
             let owners = handle.file.lock_owners.lock().clone();
             owners.into_iter().any(|((_, owner), through)| {

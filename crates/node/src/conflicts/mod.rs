@@ -14,6 +14,7 @@ use crate::status::spell;
 use crate::who::{Who, short_id, site_name};
 use crate::{ConflictReport, Deed, ResolveReport};
 pub(crate) use listed::Listed;
+use listed::Shown;
 
 /// Names a conflict.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,7 +36,7 @@ impl Node {
             let (view, mut who) = (rows.tree(), Who::default());
             let found = visible(caller, &view, under.len(), |it| is_within(&view, it, under));
             let reports = Vec::from_iter(found.iter().map(|it| report(caller, &view, it, &mut who)));
-            let shown = found.into_iter().zip(&reports).map(|(it, report)| (it.path, report.id.clone()));
+            let shown = found.iter().map(|it| (it.path.clone(), digests(&view, it)));
             self.listed_conflicts.note(caller.uid, |path| begins_with(&view, path, under), shown);
             reports
         }))
@@ -68,21 +69,25 @@ impl Node {
     ) -> Result<ResolveReport, String> {
         let rows = self.fresh().await?;
         let listed = &self.listed_conflicts;
-        let (path, (plan, report)) = block_in_place(|| {
+        let (path, is_last, (plan, report)) = block_in_place(|| {
             let view = rows.tree();
             let conflict = find(caller, &view, which, how)?;
             let discards = !matches!(how, Resolution::KeepBoth(_) | Resolution::Dismiss);
             let is_by_path = matches!(which, Which::At(_));
-            if discards && is_by_path && listed.differs(caller.uid, &conflict.path, &id(&view, &conflict)) {
+            if discards
+                && is_by_path
+                && listed.differs(caller.uid, &conflict.path, &digests(&view, &conflict))
+            {
                 let path = spell(&conflict.path);
                 return Err(format!(
                     "{path} or its copy has changed since you listed it\nhint: look again, with `hawser conflicts`"
                 ));
             }
-            decide(caller, &view, &conflict, how).map(|decision| (conflict.path, decision))
+            let is_last = view.conflicts().iter().filter(|it| it.path == conflict.path).count() == 1;
+            decide(caller, &view, &conflict, how).map(|decision| (conflict.path, is_last, decision))
         })?;
         self.carry_out(caller, plan).await?;
-        listed.forget(caller.uid, &path);
+        listed.note_settled(caller.uid, &path, is_last);
         Ok(report)
     }
 
@@ -197,6 +202,13 @@ pub(crate) fn id(view: &View, conflict: &Conflict) -> String {
     let versions = [view.stat(conflict.ino).ok(), holder].map(|item| item.map(|item| (item.seen, item.body)));
     // Another version can come to either path, and is then what the user has looked at.
     short_id(&(conflict.kind, conflict.site, versions, &conflict.path, &conflict.copy_path))
+}
+
+fn digests(view: &View, conflict: &Conflict) -> Shown {
+    let holder = conflict.path.last().and_then(|name| view.lookup(conflict.dir, name).ok());
+    let [own, holder] = [view.stat(conflict.ino).ok(), holder].map(|item| short_id(&item.map(|it| it.body)));
+    let side = short_id(&(conflict.kind, conflict.site, &own, &conflict.copy_path));
+    Shown { id: id(view, conflict), side, own, holder }
 }
 
 pub(crate) fn report(caller: &Caller, view: &View, conflict: &Conflict, who: &mut Who) -> ConflictReport {

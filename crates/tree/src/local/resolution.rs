@@ -4,7 +4,8 @@ use hawser_model::{Body, Content, Name, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    At, Call, CallError, Conflict, ConflictKind, Ino, Item, Plan, RenameMode, Save, View, attributed_name,
+    At, Call, CallError, Companion, Conflict, ConflictKind, Ino, Item, Plan, RenameMode, Save, View,
+    attributed_name,
 };
 
 /// What to do about a conflict.
@@ -43,6 +44,9 @@ pub enum Unfit {
     /// See the message.
     #[error("somebody at this site is writing to it")]
     Open,
+    /// See the message.
+    #[error("a program at this site is using that database")]
+    Connected,
     /// See the message.
     #[error(
         "the version to keep is withheld, because its directory was opened up without it, and must be saved again first"
@@ -116,6 +120,7 @@ impl View<'_> {
                 None => vec![rename_to_free(contested)?],
             },
             (Resolution::KeepBoth(name), true, _) => {
+                self.require_unconnected(&item)?;
                 let by = self.author_of(conflict);
                 let site = self.member(by.site).map_or(by.site.to_string(), |it| it.name.to_string());
                 let name = name.clone().unwrap_or(attributed_name(&contested.name, &site, by.time()));
@@ -128,7 +133,10 @@ impl View<'_> {
                 let wanted = conflict.wanted.as_deref().and_then(|path| self.at_outside(path, item.ino));
                 match wanted.ok_or(Unfit::Nowhere)? {
                     wanted if wanted == at => vec![dismiss],
-                    wanted => vec![rename_to_free(wanted)?, dismiss],
+                    wanted => {
+                        self.require_unconnected(&item)?;
+                        vec![rename_to_free(wanted)?, dismiss]
+                    }
                 }
             }
             (
@@ -179,7 +187,16 @@ impl View<'_> {
         match item.body {
             Body::Directory => Err(Unfit::Directory),
             _ if self.is_being_written(item.ino) => Err(Unfit::Open),
-            _ => Ok(()),
+            _ => self.require_unconnected(item),
+        }
+    }
+
+    /// SQLite finds a log by name, so a database must keep its name while it is used with one.
+    fn require_unconnected(&self, item: &Item) -> Result<(), Unfit> {
+        let has_companion = |place| Companion::ALL.iter().any(|it| self.companion_of(&place, *it).is_some());
+        match self.is_locked(item.ino) && self.shown_place(item).is_some_and(has_companion) {
+            true => Err(Unfit::Connected),
+            false => Ok(()),
         }
     }
 
