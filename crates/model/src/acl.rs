@@ -159,7 +159,14 @@ impl Attrs {
 
     /// Whether it surely gives `rights` to everybody to whom `other` does, whatever their groups. The owner of `other` is not asked about.
     pub fn admits_all_of(&self, other: &Self, rights: u16) -> bool {
-        let (Some(own), Some(theirs)) = (self.verdicts(rights), other.verdicts(rights)) else { return false };
+        self.gives_to_all_of(rights, other, rights)
+    }
+
+    /// Likewise for everybody who has `their_rights` from `other`.
+    pub(crate) fn gives_to_all_of(&self, rights: u16, other: &Self, their_rights: u16) -> bool {
+        let (Some(own), Some(theirs)) = (self.verdicts(rights), other.verdicts(their_rights)) else {
+            return false;
+        };
         let admits_unnamed = own.iter().all(|(&(tag, _), &is_admitted)| tag == USER || is_admitted);
         let other_admits_unnamed = theirs.iter().any(|(&(tag, _), &is_admitted)| tag != USER && is_admitted);
         // Windows lists can be compared only as a whole.

@@ -112,7 +112,7 @@ impl Attrs {
     fn adds_nothing_to(&self, outer: &Self) -> bool {
         let groups = outer.grants(!outer.uid, &[outer.gid], BROWSE).then_some(outer.gid);
         self.xattrs.contains_key(ACCESS_ACL)
-            && [LIST, ENTER].into_iter().all(|right| self.admits_all_of(outer, right))
+            && [LIST, ENTER].into_iter().all(|right| self.gives_to_all_of(right, outer, ENTER))
             && (outer.uid == 0 || self.grants(outer.uid, groups.as_slice(), BROWSE))
     }
 
