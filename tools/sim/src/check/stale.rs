@@ -75,6 +75,8 @@ impl Called<'_> {
             };
             expected.extend(shown.iter().find(is_its_copy).map(|(ino, copy)| (*ino, copy.clone())));
         }
+        // The version that it has removed may be the one that it now replaces, and one copy of that is enough.
+        let accounted_for = Vec::from_iter(expected.keys().copied());
         self.allow_for_removed_version(expected, shown);
         let (Some(basis), there) = self.target() else { return Ok(()) };
         let reclaims = matches!(self.call, Call::Save(Save { reclaim: true, .. }))
@@ -106,7 +108,7 @@ impl Called<'_> {
             let is_old =
                 |inode: &Inode| beside(inode) && *inode == Inode { at: inode.at.clone(), ..Inode::of(old) };
             let displaced = |ino: Ino| holder.is_some_and(|holder| holder.item.ino == ino);
-            let is_added = |ino: Ino| self.before.node(ino).is_none() && !expected.contains_key(&ino);
+            let is_added = |ino: Ino| self.before.node(ino).is_none() && !accounted_for.contains(&ino);
             let is_new = |ino: Ino| ino != written && (displaced(ino) || is_added(ino));
             if let Some((ino, kept)) = shown.iter().find(|(ino, inode)| is_new(**ino) && is_old(inode)) {
                 expected.insert(*ino, kept.clone());
