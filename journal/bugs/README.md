@@ -17,7 +17,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (55)
+## Open, and not reached (60)
 
 - [absent-vessels-edit-hides-offices-moves](absent-vessels-edit-hides-offices-moves.md): A vessel that leaves before its bytes have arrived hides the offices' moves and deletes of those files
 - [backup-outside-tree-passes-for-reading](backup-outside-tree-passes-for-reading.md): An editor that first copies the file to a backup outside the tree, as LibreOffice does, saves over another site's version with no copy
@@ -41,6 +41,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [missing-fork-leaves-no-version](missing-fork-leaves-no-version.md): If a vessel settles a conflict and is lost before its bytes arrive, no version of the file is shown
 - [moving-forgotten-copy-moves-the-drawing](moving-forgotten-copy-moves-the-drawing.md): If a restored site renames a conflict copy that the fleet has forgotten, the original moves
 - [nfs-listing-of-busy-folder-fails](nfs-listing-of-busy-folder-fails.md): Through NFS, listing a folder fails if a file in it is deleted meanwhile
+- [nfs-readers-commit-publishes-half-a-rewrite](nfs-readers-commit-publishes-half-a-rewrite.md): Through NFS, a reader's sync sends half of another workstation's rewrite to other sites
 - [nfs-save-blocks-restore](nfs-save-blocks-restore.md): A file that a workstation has saved through NFS cannot be restored while Ganesha keeps it open
 - [nfs-saves-count-as-roots](nfs-saves-count-as-roots.md): Saves through NFS count as root's, so `restore --by USER` undoes nothing and succeeds
 - [old-conflict-copy-jumps-into-the-name](old-conflict-copy-jumps-into-the-name.md): An old conflict copy can show under the file's name while a newer version is on its way
@@ -48,9 +49,12 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
 - [open-file-moves-past-quota](open-file-moves-past-quota.md): A file that is renamed before its close gets past a folder's quota
 - [other-spelling-changes-working-directory](other-spelling-changes-working-directory.md): Where case is ignored, another user's spelling changes what `getcwd` says, and git then sees no changes
+- [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
 - [quarantine-merges-two-projects](quarantine-merges-two-projects.md): Two closed projects' folders of one name merge in `Quarantine/`
 - [refused-seed-leaves-a-member-behind](refused-seed-leaves-a-member-behind.md): A join from a damaged seed is refused, but leaves a member that has no node
+- [rename-of-reopened-temporary-empties-the-file](rename-of-reopened-temporary-empties-the-file.md): A file from `mktemp` that is renamed over another before its close shows empty at other sites, and stays so after a crash
 - [replaced-file-leaves-directory-its-old-date](replaced-file-leaves-directory-its-old-date.md): At other sites, a directory whose date was once set keeps it when a file in it is replaced
+- [restore-gives-file-back-to-former-owner](restore-gives-file-back-to-former-owner.md): When root restores an earlier version, the file goes back to a user from whom it has been taken
 - [restore-leaves-out-file-just-moved-in](restore-leaves-out-file-just-moved-in.md): `restore` of a folder leaves out, in silence, a file that was moved in just before its delete
 - [restore-passes-over-short-lived-file](restore-passes-over-short-lived-file.md): A file that lived for under 2 s is not in the history, and `restore` brings back the one before it
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
@@ -67,6 +71,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [status-committed-for-unsent-rights](status-committed-for-unsent-rights.md): `status` says `committed` of a file whose new rights have not left the site
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [tried-backup-takes-live-nodes-locks](tried-backup-takes-live-nodes-locks.md): A copy of a node's disk that is started beside the live site passes for that node, and takes its locks
+- [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
 - [unmounted-node-passes-for-ready](unmounted-node-passes-for-ready.md): A node that has been unmounted lazily passes `/ready`
 - [verify-hangs-when-bucket-goes-down](verify-hangs-when-bucket-goes-down.md): `verify` hangs if it is the first to meet a bucket's outage
 - [verify-passes-damaged-metadata](verify-passes-damaged-metadata.md): `verify` passes damage to the metadata's list of tables
@@ -75,7 +80,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (634)
+## Fixed (649)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -88,6 +93,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [append-takes-name-from-rewritten-file](append-takes-name-from-rewritten-file.md): An append put a corrected file aside
 - [appends-overwritten](appends-overwritten.md): Appends through `RWF_APPEND` overwrote each other across nodes
 - [appends-torn](appends-torn.md): One long append was cut in two by another node's
+- [archived-database-blocks-its-successor](archived-database-blocks-its-successor.md): An archived database blocks its successor
 - [asynchronous-append-is-scrambled](asynchronous-append-is-scrambled.md): A long append through `io_uring` landed in the wrong order
 - [attributes-wedge-node](attributes-wedge-node.md): Extended attributes spent a full disk's reserve, and the node stopped
 - [backup-from-before-a-restore-splits-site](backup-from-before-a-restore-splits-site.md): A node's backup from before a restore kept its own tree
@@ -155,6 +161,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [crash-copies-log-into-conflict-copy](crash-copies-log-into-conflict-copy.md): After a crash, a database's log was copied into its conflict copy
 - [crash-in-rewrite-drops-confirmed-attribute](crash-in-rewrite-drops-confirmed-attribute.md): A crash during a rewrite dropped an extended attribute that had been confirmed
 - [crash-swaps-file-and-copy](crash-swaps-file-and-copy.md): After a crash in a stale editor's save, a file and its copy change places
+- [crossed-links-close-each-other-beside-twins](crossed-links-close-each-other-beside-twins.md): The copy of a site that stays gets no link after its twin is switched off
 - [cut-off-node-copies-to-old-end](cut-off-node-copies-to-old-end.md): On a node that was cut off, one `copy_file_range` stopped at the file's old end
 - [cut-off-node-maps-old-version](cut-off-node-maps-old-version.md): A mapping on a running node that had no lease showed an old version
 - [cut-off-node-sends-old-version](cut-off-node-sends-old-version.md): `sendfile` on a node that is cut off sends an old version
@@ -165,6 +172,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [damaged-unapplied-entry-stops-lone-node](damaged-unapplied-entry-stops-lone-node.md): A bad bit in a recent log entry stops a lone node after a power cut
 - [database-regains-its-name-without-its-log](database-regains-its-name-without-its-log.md): A database got its name back without its log, and lost its commits
 - [dead-newcomer-makes-node-erase-its-metadata](dead-newcomer-makes-node-erase-its-metadata.md): A node erases its damaged metadata though no other node has any
+- [dead-rewriter-keeps-whole-save-from-its-name](dead-rewriter-keeps-whole-save-from-its-name.md): A whole save became a copy, because a dead node had emptied the file before
 - [deep-tree-stalls-site](deep-tree-stalls-site.md): One user's deep tree stalled everybody's saves
 - [deferred-chmod-undoes-later-one](deferred-chmod-undoes-later-one.md): A new file's chmod undid a later one from another node
 - [delete-before-crash-is-dated-at-restart](delete-before-crash-is-dated-at-restart.md): A delete just before a crash is dated at the restart
@@ -222,6 +230,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [full-disk-during-flush-stalls-node](full-disk-during-flush-stalls-node.md): A node applied nothing after its metadata store had met a full disk in a flush
 - [full-disk-fails-a-reader](full-disk-fails-a-reader.md): A reader got the error of another program's mapping
 - [full-disk-loses-wal-commits](full-disk-loses-wal-commits.md): A reader on a full disk undid a database's commits
+- [full-disk-refuses-a-logs-rotation](full-disk-refuses-a-logs-rotation.md): On a full disk, rotating an open log failed
 - [full-primary-stops-all-sharing](full-primary-stops-all-sharing.md): A full disk at the primary stopped the other sites from sharing
 - [git-broken-by-conflict-copy](git-broken-by-conflict-copy.md): A conflict copy of a branch broke git at every site
 - [going-back-again-duplicates-files](going-back-again-duplicates-files.md): Going back twice makes a needless file
@@ -273,6 +282,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [interrupted-going-back-leaves-file-set-aside](interrupted-going-back-leaves-file-set-aside.md): An interrupted going back leaves a file set aside for good
 - [interrupted-index-rebuild-loses-whole-file](interrupted-index-rebuild-loses-whole-file.md): A stop during a rebuild of the content index cost a damaged file all of its bytes
 - [interrupted-restore-leaves-no-trace-in-console](interrupted-restore-leaves-no-trace-in-console.md): A restore that was broken off left no record and no button
+- [keeping-both-takes-database-from-its-log](keeping-both-takes-database-from-its-log.md): Keeping both sides takes a database from its log
+- [keeping-copy-corrupts-open-database](keeping-copy-corrupts-open-database.md): Keeping the copy corrupts an open database
 - [kept-copy-is-saved-over-without-trace](kept-copy-is-saved-over-without-trace.md): The side that was kept in a conflict was saved over without a trace
 - [killed-gate-goes-unnoticed](killed-gate-goes-unnoticed.md): A node went on in silence when its gate had been killed
 - [killed-node-maps-old-version](killed-node-maps-old-version.md): A mapping of an open file showed an old version for good once its node had died
@@ -316,6 +327,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [lost-new-file-leaves-no-record](lost-new-file-leaves-no-record.md): A new file that was lost with its site left no record
 - [lost-save-blocks-the-next-save](lost-save-blocks-the-next-save.md): A save that was lost with its disks kept the next one from leaving its site
 - [lost-segment-goes-unnoticed](lost-segment-goes-unnoticed.md): A lone node served without its last saves if the last file of its log was gone
+- [maker-wipes-out-another-nodes-save](maker-wipes-out-another-nodes-save.md): A file's maker wiped out the part that another node had saved
 - [many-copies-stall-site](many-copies-stall-site.md): One user's conflict copies of a file stalled everybody's saves
 - [many-leased-reads-stop-all-reads](many-leased-reads-stop-all-reads.md): One user's thousand reads of a leased file stop every read on a node
 - [many-merged-directories-stop-the-link](many-merged-directories-stop-the-link.md): Many directories that merge under one name stop a site from taking in the log
@@ -398,7 +410,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [open-deleted-file-loses-its-bytes](open-deleted-file-loses-its-bytes.md): Reads of an open file failed once it was deleted, if its node lacked the bytes
 - [open-file-has-no-history](open-file-has-no-history.md): A file that was open for writing had no history
 - [open-file-withholds-its-save](open-file-withholds-its-save.md): A close did not reach other sites while a duplicate of its descriptor stayed open
+- [open-folder-refuses-other-nodes-stream](open-folder-refuses-other-nodes-stream.md): An open folder refuses another node's stream
 - [open-log-lost-on-clean-stop](open-log-lost-on-clean-stop.md): A log that stayed open was lost at a clean stop
+- [opened-home-shows-what-was-deleted-in-private](opened-home-shows-what-was-deleted-in-private.md): Opening a home folder showed what had been deleted there in private
 - [opening-a-folder-opens-its-past](opening-a-folder-opens-its-past.md): Opening a folder opened what had been deleted or saved over in it
 - [opening-a-folder-outruns-silent-node](opening-a-folder-outruns-silent-node.md): Opening a folder showed bytes that were written over on a node that cannot save
 - [opening-a-folder-outruns-the-delete](opening-a-folder-outruns-the-delete.md): Opening a folder showed other sites what had just been removed from it
@@ -436,6 +450,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [quota-refuses-same-size-beside-reader](quota-refuses-same-size-beside-reader.md): Over a quota, a rewrite at the same size was refused beside a viewer
 - [racing-moves-confuse-the-kernel](racing-moves-confuse-the-kernel.md): When nodes race to move the same directories, a call gets `ESTALE`, or one node lists a directory as empty
 - [reader-at-restored-site-sets-database-back](reader-at-restored-site-sets-database-back.md): A database that a backup had caught took the name from its newer version
+- [reader-on-other-node-empties-samba-stream](reader-on-other-node-empties-samba-stream.md): A reader on another node empties a stream that is being saved
 - [readers-fsync-publishes-half-a-rewrite](readers-fsync-publishes-half-a-rewrite.md): A reader's sync sent half a rewrite to other sites
 - [readers-unlock-drops-anothers-writes](readers-unlock-drops-anothers-writes.md): On a full disk, a reader's unlock threw another user's writes away
 - [reading-a-link-is-not-seeing-it](reading-a-link-is-not-seeing-it.md): A program that had read a symbolic link still made a conflict by replacing it
@@ -453,6 +468,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [refused-fallocate-empties-file](refused-fallocate-empties-file.md): A refused `fallocate` left an emptied file
 - [refused-fallocate-wipes-history](refused-fallocate-wipes-history.md): A refused `fallocate` destroyed all history
 - [refused-mapping-fails-samba-reader](refused-mapping-fails-samba-reader.md): A refused save of a mapping made the file unreadable through Samba on other nodes
+- [refused-rewrite-corrupts-another-nodes-save](refused-rewrite-corrupts-another-nodes-save.md): A refused rewrite mixed another node's save with the old version
 - [refused-save-empties-file](refused-save-empties-file.md): A save that was refused for lack of room left an empty file at every site
 - [refused-write-is-read-back](refused-write-is-read-back.md): A reader saw bytes that had been refused
 - [rehearsed-upgrade-takes-live-nodes-bucket](rehearsed-upgrade-takes-live-nodes-bucket.md): Rehearsing an upgrade on a snapshot deleted the live node's files
@@ -460,6 +476,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [relayed-preview-lacks-moved-backup](relayed-preview-lacks-moved-backup.md): A preview that a third site makes lacks a backup which is not beside its file
 - [relayed-save-is-given-up-behind-cut](relayed-save-is-given-up-behind-cut.md): A relayed save is given up behind a cut
 - [removed-access-list-opens-file-to-group](removed-access-list-opens-file-to-group.md): Removing an access list gave the group the mask that another site had widened
+- [removed-folder-pushes-its-successor-aside](removed-folder-pushes-its-successor-aside.md): A removed folder came back and took the name of a new, private one
 - [removed-learner-leaves-unreadable-file](removed-learner-leaves-unreadable-file.md): After the removal of a node without a vote, a site showed a file that no node had
 - [removed-pipe-goes-stale](removed-pipe-goes-stale.md): `fstat` of a named pipe that had been removed failed with `ESTALE`
 - [removing-a-silent-node-drops-only-copy](removing-a-silent-node-drops-only-copy.md): Removing a node that was silent dropped the only copy of a file
@@ -480,6 +497,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [repairs-from-another-site-crawl](repairs-from-another-site-crawl.md): Repairs from another site stopped after the first thousand
 - [repeated-draft-opens-private-file](repeated-draft-opens-private-file.md): A restored site brings a deleted private file back into a folder that has been opened since
 - [replaced-file-seems-to-move-back](replaced-file-seems-to-move-back.md): A save by replacement made a new file, just after the drawing had been renamed and replaced
+- [replaced-file-takes-its-name-back](replaced-file-takes-its-name-back.md): A replaced log took its name back from the new one
 - [replaced-save-is-out-of-sight](replaced-save-is-out-of-sight.md): A site shows neither its own save nor what has replaced it, until that arrives
 - [replacing-a-node-loses-history](replacing-a-node-loses-history.md): Replacing a server lost the history
 - [rescue-at-primary-trusts-dead-link](rescue-at-primary-trusts-dead-link.md): A rescue at the primary trusts a link that has just died
@@ -594,6 +612,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [second-lone-disk-runs-as-twin](second-lone-disk-runs-as-twin.md): A disk from a site's second time with one node ran as a twin
 - [second-node-founds-twin-site-and-deletes-saves](second-node-founds-twin-site-and-deletes-saves.md): A second node founded its site again, and had unsent saves deleted
 - [second-renumbering-makes-needless-copy](second-renumbering-makes-needless-copy.md): A second renumbering beside an editor that made the first leaves a needless copy
+- [second-settling-discards-unlisted-save](second-settling-discards-unlisted-save.md): Settling a second conflict discards a save that was never listed
 - [second-takeover-leaves-two-primaries](second-takeover-leaves-two-primaries.md): A second takeover left two primaries
 - [second-writer-lets-refused-rewrite-through](second-writer-lets-refused-rewrite-through.md): With two descriptors on a file, a rewrite that the full disk had refused took the name
 - [seed-signs-damaged-pack](seed-signs-damaged-pack.md): A seed with a damaged file passed for sound
@@ -665,6 +684,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [superseded-site-sends-log-without-database](superseded-site-sends-log-without-database.md): A superseded site delivered a database's log, which overwrote the fleet's commits
 - [superseded-transfer-blocks-all-incoming](superseded-transfer-blocks-all-incoming.md): Half of a version that nobody wanted kept all incoming files out
 - [sweep-destroys-what-is-under-an-unreadable-list](sweep-destroys-what-is-under-an-unreadable-list.md): A sweep deleted the chunks under a list that it could not read
+- [synced-record-is-taken-back](synced-record-is-taken-back.md): A record that had been synced was only in a copy after an idle writer's node died
 - [takeover-drops-commits-within-reach](takeover-drops-commits-within-reach.md): A new primary began to commit before it had adopted a linked site's longer log
 - [third-node-gives-up-its-turn](third-node-gives-up-its-turn.md): A program gave up on a database although the nodes were taking turns
 - [three-jobs-overwriting-leave-copies](three-jobs-overwriting-leave-copies.md): Jobs that each overwrite a whole file leave conflict copies

@@ -133,3 +133,24 @@ Half of the time went to copying each fork's attributes out of the store at ever
 By the code, an answer must have arrived after its sender's death, as one does that TCP sends again once a cut has healed. No log shows it. The plan now waits until each node has answered a question asked since, or is down.
 
 In the same run a restore in the console waited for ever. Its log shows why: the machine's disk was over 95% full, and the node had given up the deleted files.
+
+## Since 46573afe
+
+Repeats ran on four to six cores of a machine at a load of 40 to 110.
+
+| Test | Cause | Since |
+|---|---|---|
+| `locks::a_version_rename_or_delete_stays_incoming_…` | The test. An idle fleet never drops the commits that only acknowledge others, and a late sample asked for those. It now keeps saving | Only in whole runs |
+| Short seed 3, `WholeVersions` | The checker. A save whose node dies in its `close` can take effect after the error, between two reads of one reader: 4 of 4 tries at will, and 0 of 2 without the kill | Only in whole runs |
+| Short seed 1, `CommitIsFinal` | **Not traced.** [The product has four ways to do that](locked-version-becomes-tentative-again.md), all open | Not seen again |
+| Short seed 1, `NoNeedlessConflict` | Since 767a67ac a neighbour's save that is under way outlives a delete. The checker demanded that it keep nothing | Only in whole runs |
+| Simulator seed 1000138 | Fixes changed its history. The tree kept an unseen version, and the check wanted two copies of it. The shrunk history fails at 46573afe too | It replays exactly |
+| `racing-moves-confuse-the-kernel` | [Loans](../loans.md), which are gone. Two lost races in a row can still give `ESTALE` | 20 of 20 |
+| `freshness::saves_after_link_up_…_third_site` | Two ways to the back of the queue, both mended in 46573afe, and now with unit tests | 13 of 13 |
+| `each-large-fork-adds-work` | Mended in 46573afe, as above | 20 of 20 |
+| `roots-deletes-wedge-full-node`, `recover-refuses-stuck-site` | Never shown at will. A lab now also outlives a failed `accept` and a lack of threads | 20 of 20 each |
+| `wait-at-primarys-twin-strands-save` | Two crossing dials closed each other's link beside twins (24fbe871) | 20 of 20 |
+| `each-large-fork-slows-site` | **Open.** Beside 40 forks a call takes about three times as long, and the limit is twice and 10 ms. So it fails when cores are scarce. The profile is flat | 19 of 20 |
+| `suites::fsx_passes_100_000_operations` | Killed at its time limit, once, at a load of over 100 and a low priority | Only in whole runs |
+
+A failed story now keeps its logs, labs share one budget of fanotify groups, and stories take ports in turn. `settle` still sleeps before it waits for sealing, and stories have no process namespace of their own.
