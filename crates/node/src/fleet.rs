@@ -73,9 +73,11 @@ impl Node {
         progress: &watch::Sender<Waiting>,
     ) -> Result<String, String> {
         let name = name_of(&self.site.view().tree(), site);
-        // A stolen site must not stay a member for as long as all files take to read.
-        let scrutiny = if may_lose { Scrutiny::Known } else { Scrutiny::Read };
-        match self.wan.fetch_history_of(site, scrutiny, progress).await {
+        let fetched = match may_lose {
+            true => self.wan.salvage_history_of(site, progress).await,
+            false => self.wan.fetch_history_of(site, Scrutiny::Read, progress).await,
+        };
+        match fetched {
             Ok(()) => Ok(String::new()),
             Err(HistoryError::Away) if !may_lose && !self.wan.has_sole_history(site).await => Ok(format!(
                 "{name} did not answer. The old versions and deleted files that it saved are here or at other sites."

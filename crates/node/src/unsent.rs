@@ -26,7 +26,11 @@ pub(crate) enum Purpose {
 
 impl Node {
     /// The paths of all that may be only here. Where the site cannot know, it lists too much.
-    pub(crate) async fn unsent(&self, purpose: Purpose) -> Result<Vec<Vec<Name>>, String> {
+    /// They hold in the rows that come with them. In later ones they may be other files' names.
+    pub(crate) async fn unsent(
+        &self,
+        purpose: Purpose,
+    ) -> Result<(Vec<Vec<Name>>, hawser_site::View), String> {
         let mut rows = self.fresh().await?;
         while rows.log().is_adopting() {
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -47,7 +51,7 @@ impl Node {
             }
         };
         let is_vouched_for = timeout(ANSWER_LIMIT, ask).await.unwrap_or(false);
-        Ok(block_in_place(|| {
+        let paths = block_in_place(|| {
             let (log, view) = (rows.log(), rows.tree());
             let others = view.members().into_iter().filter(|member| member.id != view.site());
             let is_out_of_touch = self.site.is_retired() || !is_vouched_for;
@@ -66,7 +70,8 @@ impl Node {
                 log.csn()
             };
             with_whole_databases(&view, log.unsent(safe))
-        }))
+        });
+        Ok((paths, rows))
     }
 }
 

@@ -124,7 +124,7 @@ pub(super) async fn answer(
             taken.map(|()| Response::Done).map_err(text)
         }
         Request::TrustDisks(change) => serving()?.trust_disks(change).await,
-        Request::Unsent => serving()?.unsent(Purpose::Listing).await.map(Response::Paths),
+        Request::Unsent => serving()?.unsent(Purpose::Listing).await.map(|(paths, _)| Response::Paths(paths)),
         Request::Poison { clear } => serving()?.poison(clear).await.map(Response::Poison),
         Request::PlanRecovery => opened()?.plan_recovery().await.map(Response::Plan),
         Request::Recover(plan) => {

@@ -37,7 +37,7 @@ async fn send_archive(
         stream.write_all(&frame(&Ok::<_, String>(Response::Bytes(bytes, 0)))).await.map_err(text)
     };
     let (node, mut sent, mut damaged) = (serving(node)?, HashSet::new(), Vec::new());
-    let (unsent, rows) = (node.unsent(Purpose::Rescue).await?, node.fresh().await?);
+    let (unsent, rows) = node.unsent(Purpose::Rescue).await?;
     let with_ancestors = unsent.iter().flat_map(|path| (1..=path.len()).map(|length| &path[..length]));
     for path in with_ancestors.filter(|path| sent.insert(*path)).collect::<Vec<_>>() {
         let item = block_in_place(|| Ok(rows.tree().stat(caller.resolve(&rows.tree(), path)?)?));

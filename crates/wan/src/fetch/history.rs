@@ -25,6 +25,8 @@ const FETCHED_TOGETHER: usize = 64;
 const AWAY_AFTER: Duration = Duration::from_secs(10);
 /// The same for an answer with bytes, which may have two slow links to cross.
 const BYTES_AWAY_AFTER: Duration = Duration::from_secs(45);
+/// How long a site that may be stolen stays a member, so that its history can come. Longer than [`AWAY_AFTER`].
+const SALVAGE_LIMIT: Duration = Duration::from_secs(15);
 
 /// Why this site may lack history that another has.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -116,6 +118,25 @@ impl Wan {
         inherit::inherit(&self.0.site, &mut remote, scrutiny).await.map_err(|error| remote.explain(error))
     }
 
+    /// Like [`Self::fetch_history_of`], but gives up soon. History goes first, so that a backlog cannot crowd it out.
+    pub async fn salvage_history_of(
+        &self,
+        site: SiteId,
+        progress: &watch::Sender<Waiting>,
+    ) -> Result<(), HistoryError> {
+        progress.send_replace(Waiting::History(0));
+        let mut remote = self.remote(site, progress);
+        let salvage = async {
+            inherit::fill_gaps(&self.0.site, &mut remote, Scrutiny::Known).await?;
+            inherit::inherit(&self.0.site, &mut remote, Scrutiny::Known).await
+        };
+        let outcome = tokio::time::timeout(SALVAGE_LIMIT, salvage).await;
+        let too_slow = |_| Err(io::Error::other(format!("that takes more than {SALVAGE_LIMIT:?}")));
+        // What has come whole may not be durable yet.
+        let synced = block_in_place(|| self.0.site.content().sync()).map_err(io::Error::other);
+        outcome.unwrap_or_else(too_slow).and(synced).map(drop).map_err(|error| remote.explain(error))
+    }
+
     /// Mends those of `damaged` that `site` can, and takes them off the list.
     pub(crate) async fn mend_from(
         &self,
@@ -145,7 +166,7 @@ impl Wan {
             authors.extend(self.0.site.view().tree().retired());
         }
         let counts = |gap| match gap {
-            Gap::Damaged => true,
+            Gap::Damaged | Gap::DamagedPast => true,
             Gap::Past(author) => authors.contains(&author),
         };
         for contents in self.gaps_of_site(Scrutiny::Read, counts).await.chunks(CONTENTS_PER_QUESTION) {

@@ -46,6 +46,8 @@ pub enum Scrutiny {
 pub(crate) enum Gap {
     /// It has had one.
     Damaged,
+    /// The same, of an old or deleted version.
+    DamagedPast,
     /// It is history, which that site saved.
     Past(SiteId),
 }
@@ -68,6 +70,14 @@ pub(crate) async fn inherit(site: &Site, leaver: &mut impl Leaver, scrutiny: Scr
             wants.iter().filter(|it| taken.contains_key(&it.2)).map(|it| it.1).collect();
         site.land(&versions).await.map_err(io::Error::other)?;
     }
+    fill_gaps(site, leaver, scrutiny).await?;
+    // An attempt that was broken off may have left whole files that are not yet durable.
+    block_in_place(|| site.content().sync()).map_err(io::Error::other)?;
+    require_whole_tree()
+}
+
+/// The part of [`inherit`] that takes history and mends damage.
+pub(crate) async fn fill_gaps(site: &Site, leaver: &mut impl Leaver, scrutiny: Scrutiny) -> io::Result<()> {
     let mut after = None;
     while let Some((last, gaps)) = block_in_place(|| gaps_after(site, after, scrutiny)) {
         // Even with none, so that a leaver who waits for the next question hears one.
@@ -75,9 +85,7 @@ pub(crate) async fn inherit(site: &Site, leaver: &mut impl Leaver, scrutiny: Scr
         after = Some(last);
         tokio::task::yield_now().await;
     }
-    // An attempt that was broken off may have left whole files that are not yet durable.
-    block_in_place(|| site.content().sync()).map_err(io::Error::other)?;
-    require_whole_tree()
+    Ok(())
 }
 
 /// The last of the next page of objects, and what this node lacks of them, other than what has yet to come.
@@ -104,7 +112,7 @@ pub(crate) fn gaps_after(
                 continue;
             }
             if !is_sound(&store, content, scrutiny).unwrap_or(false) {
-                gaps.push((content, Gap::Damaged));
+                gaps.push((content, if gap == Gap::Damaged { gap } else { Gap::DamagedPast }));
             }
             read_bytes = read_bytes.saturating_add(content.size);
         }

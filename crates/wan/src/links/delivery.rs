@@ -210,6 +210,34 @@ impl Leaver for Delivery {
     }
 }
 
+/// The sender, for all but its unsent saves. That may be a whole store, so it waits out a pause or goes to another site.
+struct UnlessPaused<'a> {
+    site: &'a Site,
+    from: SiteId,
+    sender: &'a mut Delivery,
+}
+
+impl Leaver for UnlessPaused<'_> {
+    const BYTES_AT_ONCE: u64 = Delivery::BYTES_AT_ONCE;
+
+    async fn offer(&mut self, contents: Vec<Content>) -> io::Result<Vec<Content>> {
+        self.sender.offer(contents).await
+    }
+
+    async fn blobs(&mut self, content: Content, ids: Vec<BlobId>) -> io::Result<Vec<Blob>> {
+        let is_paused = block_in_place(|| {
+            let rows = self.site.view();
+            let (here, rules) = (rows.tree().site(), rows.tree().link_rules());
+            here != self.from
+                && [here, self.from].iter().any(|end| rules.get(end).is_some_and(|it| it.paused))
+        });
+        if is_paused {
+            return Err(io::Error::other("a pause lets no content cross the link: see `hawser link`"));
+        }
+        self.sender.blobs(content, ids).await
+    }
+}
+
 /// Takes one delivery in.
 pub(crate) async fn receive(site: Site, peer: Peer, mut sender: Delivery) {
     let outcome = tokio::select! {
@@ -254,7 +282,7 @@ async fn take_in(site: &Site, peer: Peer, sender: &mut Delivery) -> io::Result<(
         site.ingest(&[batch]).await.map_err(io::Error::other)?;
         site.land(&versions).await.map_err(io::Error::other)?;
     }
-    inherit::inherit(site, sender, Scrutiny::Known).await
+    inherit::inherit(site, &mut UnlessPaused { site, from: peer.site, sender }, Scrutiny::Known).await
 }
 
 /// Those of `author`'s drafts that this site cannot do without.
