@@ -20,10 +20,20 @@ impl FileSystem {
     pub async fn sync(&self, handle: HandleId) -> Result<()> {
         let handle = self.0.handles.get(handle)?;
         let state = handle.file.state.lock().await;
+        let is_own = |writer| {
+            handle.process.is_some()
+                && self
+                    .0
+                    .handles
+                    .get(writer)
+                    .is_ok_and(|it| (it.process, it.uid) == (handle.process, handle.uid))
+        };
         // In `job >file; sync file` the job's release may still be on its way.
         let may_follow_last_close = !handle.has_part_in(&state)
             && state.database.is_none()
-            && state.unfinished_writers().any(|writer| !state.progress.is_half_way(writer));
+            && state
+                .unfinished_writers()
+                .any(|writer| !state.progress.is_half_way(writer) && !is_own(writer));
         drop(state);
         if may_follow_last_close {
             handle.file.outwait_release().await;
