@@ -17,7 +17,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (60)
+## Open, and not reached (59)
 
 - [absent-vessels-edit-hides-offices-moves](absent-vessels-edit-hides-offices-moves.md): A vessel that leaves before its bytes have arrived hides the offices' moves and deletes of those files
 - [backup-outside-tree-passes-for-reading](backup-outside-tree-passes-for-reading.md): An editor that first copies the file to a backup outside the tree, as LibreOffice does, saves over another site's version with no copy
@@ -47,7 +47,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [old-conflict-copy-jumps-into-the-name](old-conflict-copy-jumps-into-the-name.md): An old conflict copy can show under the file's name while a newer version is on its way
 - [old-handle-revives-file-in-closed-directory](old-handle-revives-file-in-closed-directory.md): A save through an old descriptor brings a deleted file back into a directory that has been closed
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
-- [open-file-moves-past-quota](open-file-moves-past-quota.md): A file that is renamed before its close gets past a folder's quota
 - [other-spelling-changes-working-directory](other-spelling-changes-working-directory.md): Where case is ignored, another user's spelling changes what `getcwd` says, and git then sees no changes
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
 - [quarantine-merges-two-projects](quarantine-merges-two-projects.md): Two closed projects' folders of one name merge in `Quarantine/`
@@ -80,7 +79,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (653)
+## Fixed (654)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -411,6 +410,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [open-copy-is-published-early](open-copy-is-published-early.md): What a program has written to a conflict copy can reach other sites while it is still open
 - [open-deleted-file-loses-its-bytes](open-deleted-file-loses-its-bytes.md): Reads of an open file failed once it was deleted, if its node lacked the bytes
 - [open-file-has-no-history](open-file-has-no-history.md): A file that was open for writing had no history
+- [open-file-moves-past-quota](open-file-moves-past-quota.md): A file that was renamed before its close got past a folder's quota
 - [open-file-withholds-its-save](open-file-withholds-its-save.md): A close did not reach other sites while a duplicate of its descriptor stayed open
 - [open-folder-refuses-other-nodes-stream](open-folder-refuses-other-nodes-stream.md): An open folder refuses another node's stream
 - [open-log-lost-on-clean-stop](open-log-lost-on-clean-stop.md): A log that stayed open was lost at a clean stop

@@ -1,8 +1,9 @@
-# A file that is renamed before its close gets past a folder's quota
-Status: open
+# A file that was renamed before its close got past a folder's quota
+Status: fixed
 
 **Found by** an independent test of the core.
-**How it showed.** A program writes 9 MB to a temporary file elsewhere in the tree, renames it into a folder with a quota of 1 MB, and then closes it. Nothing is refused, however often it does so.
-**Cause,** by reading. admit_rename (crates/fs/src/quotas.rs) passes the saved item to admit_move, which sees no staged writes.
-**Fix.** None has been tried.
-**Test.** `tests/defects/core/open-file-moves-past-quota.sh`, which is expected to fail.
+**How it showed.** 9 MB went into a folder that may have 1 MB.
+**Cause.** The move was judged by the saved size.
+**Fix.** Since 767a67ac, staged writes are saved before a rename.
+**Test.** `tests/defects/core/open-file-moves-past-quota.sh`, which failed without the fix.
+**Cost.** None known.

@@ -28,7 +28,7 @@ P
 free_mib() { df -BM --output=avail "$A" | tail -n 1 | tr -dc 0-9; }
 left=16; control && left=160
 scan=0
-while [ "$(free_mib)" -gt $left ]; do must dd if=/dev/urandom of="$A/scans/$((scan++))" bs=8M count=1 iflag=fullblock conv=fsync; done
+while [ "$(free_mib)" -gt $left ]; do dd if=/dev/urandom of="$A/scans/$((scan++))" bs=8M count=1 iflag=fullblock conv=fsync status=none || break; done
 sleep 2
 
 must lab stop bergen-3
