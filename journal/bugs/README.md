@@ -17,9 +17,10 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (59)
+## Open, and not reached (64)
 
 - [absent-vessels-edit-hides-offices-moves](absent-vessels-edit-hides-offices-moves.md): A vessel that leaves before its bytes have arrived hides the offices' moves and deletes of those files
+- [appender-publishes-half-an-update](appender-publishes-half-an-update.md): So does appending to it on another node
 - [backup-outside-tree-passes-for-reading](backup-outside-tree-passes-for-reading.md): An editor that first copies the file to a backup outside the tree, as LibreOffice does, saves over another site's version with no copy
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
@@ -27,6 +28,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [crash-undoes-confirmed-delete](crash-undoes-confirmed-delete.md): A crash undoes a delete if the name was made again within 2 s
 - [damage-beyond-a-thousand-files-blocks-waits](damage-beyond-a-thousand-files-blocks-waits.md): With over 1,000 damaged files that were never sent, `wait` does not return
 - [damaged-node-on-full-disk-never-returns](damaged-node-on-full-disk-never-returns.md): A node with damaged metadata and a nearly full disk never catches up
+- [database-reader-dies-of-sigbus](database-reader-dies-of-sigbus.md): A reader of a database in WAL mode once died of SIGBUS
 - [deleting-old-revision-revives-its-folder](deleting-old-revision-revives-its-folder.md): Deleting an old revision while the new one is on its way brings its folder back
 - [disk-without-inodes-raises-no-alarm](disk-without-inodes-raises-no-alarm.md): A disk that has no inodes left raises no alarm
 - [failed-disk-passes-for-healthy](failed-disk-passes-for-healthy.md): A lone node whose disk has failed passes `/health` and `/ready`
@@ -38,6 +40,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [locked-version-becomes-tentative-again](locked-version-becomes-tentative-again.md): A committed version can be called tentative again
 - [lossy-link-is-closed-for-too-many-gaps](lossy-link-is-closed-for-too-many-gaps.md): A fast link that loses a fifth of its packets is closed again and again
 - [mapping-undoes-time-that-was-set](mapping-undoes-time-that-was-set.md): A time that is set while a file is mapped for writing is lost
+- [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
 - [missing-fork-leaves-no-version](missing-fork-leaves-no-version.md): If a vessel settles a conflict and is lost before its bytes arrive, no version of the file is shown
 - [moving-forgotten-copy-moves-the-drawing](moving-forgotten-copy-moves-the-drawing.md): If a restored site renames a conflict copy that the fleet has forgotten, the original moves
 - [nfs-listing-of-busy-folder-fails](nfs-listing-of-busy-folder-fails.md): Through NFS, listing a folder fails if a file in it is deleted meanwhile
@@ -49,8 +52,10 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
 - [other-spelling-changes-working-directory](other-spelling-changes-working-directory.md): Where case is ignored, another user's spelling changes what `getcwd` says, and git then sees no changes
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
+- [patcher-publishes-half-a-rewrite](patcher-publishes-half-a-rewrite.md): Patching and syncing a file that another program is overwriting in place sends the half to other sites
 - [quarantine-merges-two-projects](quarantine-merges-two-projects.md): Two closed projects' folders of one name merge in `Quarantine/`
 - [refused-seed-leaves-a-member-behind](refused-seed-leaves-a-member-behind.md): A join from a damaged seed is refused, but leaves a member that has no node
+- [refused-temporary-takes-vacated-name](refused-temporary-takes-vacated-name.md): On a full disk, a temporary file whose second part was refused can take the name of a file that was just removed
 - [rename-of-reopened-temporary-empties-the-file](rename-of-reopened-temporary-empties-the-file.md): A file from `mktemp` that is renamed over another before its close shows empty at other sites, and stays so after a crash
 - [replaced-file-leaves-directory-its-old-date](replaced-file-leaves-directory-its-old-date.md): At other sites, a directory whose date was once set keeps it when a file in it is replaced
 - [restore-gives-file-back-to-former-owner](restore-gives-file-back-to-former-owner.md): When root restores an earlier version, the file goes back to a user from whom it has been taken

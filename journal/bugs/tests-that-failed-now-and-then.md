@@ -154,3 +154,6 @@ Repeats ran on four to six cores of a machine at a load of 40 to 110.
 | `suites::fsx_passes_100_000_operations` | Killed at its time limit, once, at a load of over 100. Since 767a67ac an `fsync` had waited 0.5 s for the release of a handle that its own process still had mapped, which made the run a third longer. It now waits only for other programs | Only in whole runs |
 
 A failed story now keeps its logs, labs share one budget of fanotify groups, and stories take ports in turn. `settle` still sleeps before it waits for sealing, and stories have no process namespace of their own.
+
+Also open, each seen in one of three whole runs: [a reader's `SIGBUS`](database-reader-dies-of-sigbus.md), and [a file that was late](mended-sectors-file-is-late.md) in `bad-sector-stops-node`.
+That story now waits up to 30 s for the file, and its old form is the second bug's script. Nobody else has judged that change.

@@ -70,7 +70,7 @@ for index in old none; do
 
     rm -f "$T"/bad/*
     must start
-    timeout 30 cmp "$T/survey" "$M/survey" || shows "the sector can be read again, but its file is lost (index: $index)"
+    within "${FOUND_WITHIN:-30}" timeout 30 cmp "$T/survey" "$M/survey" || shows "the sector can be read again, but its file is lost (index: $index)"
     stop
     rm -rf "$D" "$T/index"
 done

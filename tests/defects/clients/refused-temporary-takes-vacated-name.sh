@@ -1,0 +1,27 @@
+#!/bin/bash
+# Harm: half a file replaces a whole one at every site
+# Promise: P6, P10; docs/semantics.md: "A `rename` first makes the file's staged writes durable. If that fails ... it replaces nothing."
+# Needs: a full disk
+# Story: A program writes a temporary file's header and closes it, then opens it again and writes the body. The disk fills. It removes the drawing and
+#   renames the temporary file to that name, which succeeds though the body cannot be saved. The drawing is then the header alone.
+#   In the control it writes both parts through one open, and the rename is refused.
+# Cause: crates/fs/src/names/staged.rs, `bring_bytes_along`: any file with a saved part passes for a log that is being rotated.
+# shellcheck source=tests/defects/lib.sh
+. "$(dirname "$0")/../lib.sh"
+
+up < <(printf '[[site]]\nname = "bergen"\ndisk_mib = 128\n')
+B=$(mnt bergen-1)
+must save "$B/hull" "whole drawing"
+must dd if=/dev/urandom of="$B/fill" bs=1M count=30 conv=fsync
+program editor
+must does editor "file = os.open('$B/next', os.O_WRONLY | os.O_CREAT); os.write(file, b'header')"
+control || must does editor "os.close(file); file = os.open('$B/next', os.O_WRONLY)"
+must does editor "os.pwrite(file, os.urandom(20000000), 6)"
+# Room comes back a moment after a refusal.
+for size in 2M 2M 2M 256K; do
+    sleep 1
+    for n in $(seq 60); do dd if=/dev/urandom of="$B/fill-$size-$n" bs=$size count=1 iflag=fullblock conv=fsync 2>/dev/null || break; done
+done
+does editor "os.unlink('$B/hull'); os.rename('$B/next', '$B/hull')" || holds "the rename is refused"
+does editor "os.close(file)" && untried "the disk was not full"
+shows "the rename succeeded, and the drawing has $(wc -c <"$B/hull") of 20000006 bytes"
