@@ -472,3 +472,14 @@ By a reader who had written none of them. Two are refused, and one in part. Noth
 **A save can take effect after its `close` has failed.** On a site of three, one follower rewrites 12,000 bytes in place, and a reader has the file open on the other.
 Pause the leader, call `close`, and kill the writer's node 40 ms later. The `close` fails with `ECONNABORTED`. The reader then gets 32 old bytes, and once the leader has resumed, 11,968 new ones.
 That happened in four tries of four, and all three nodes ended with the new version. Killed before the `close`, which then fails with `ENOTCONN`, the save never showed, in two of two. The excuse covers that case too.
+
+## After e6ecd185
+
+By a reader who had written none of them. Nothing was built, so Rust tests were only read.
+
+| Commit | Verdict |
+|---|---|
+| 5a97224a | **One outcome is added, after a failing run, and accepted because the check was wrong.** `semantics.md` says that staged writes bring back a file which another node has deleted. On a real site they did, and not if the delete was on their own node or they had been synced. The excuse needs another node of that site, an overlap, and that very version kept, and lets one file remain. Two limits are planted. The record cannot tell a delete between a save's `fsync` and its `close`, so that is excused too. |
+| b0e1b071 | **Accepted, after a failing run, because the check was wrong.** It wanted two copies of one version. It still demands a new copy in that directory, with the same bytes and attributes, and compares the whole tree. Seed 1000138 was not replayed for this verdict, and the commit keeps no history for the case. |
+| 8211d3c9 | **Stricter, and it answers the refusal of b1186a58.** No excuse is left if a later read at that site shows the older version whole, and a guilty history shows it. Another node gets the documented 0.3 s, which no history plants. |
+| 83c774e2 | **Stricter, and what the refusals of c17cb792 and f8c28c4a asked for until their bugs are fixed.** The listing beside deletes fails on the program from before the fixes, with 30 drawings lacking. **But it proves next to nothing now:** 10 of 10 such listings failed with `ENOENT`, and were passed over. Drop that `except` with the fix of `nfs-listing-of-busy-folder-fails`. The checkpoint's old line is back as a known failure, and fails with "malformed". Both bugs are in the README. |
