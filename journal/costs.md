@@ -98,3 +98,15 @@ Such a site also reads the bytes that a mapping's write-back changes, and stores
 - `ETXTBSY` [takes a second](bugs/running-program-is-overwritten.md).
 
 The fixes for [what new testers found](testers.md) were not timed. Each one's file says what it adds. They raised the data format to 55, and the version of records to 41.
+
+## The fixes from 46573afe to 9e287d63
+
+`hawser-bench --seed SEED catch-up`, release builds, disks in memory. Each pair ran side by side, on 16 cores each, and every run ended with every file right.
+
+| Seed | Before, s | After, s | Floors |
+|---|---|---|---|
+| 10901 | 171.1 | 170.6 | 1.10 for both |
+| 10902 | 166.5 | 166.6 | 1.10 for both |
+| 10903 | 162.3 | 163.1 | Stopped before the floor was found |
+
+A local save was not timed by itself.

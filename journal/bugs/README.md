@@ -2,25 +2,27 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (12)
+## Tried, and still open (15)
 
+- [appender-publishes-half-an-update](appender-publishes-half-an-update.md): So does appending to it on another node
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [first-save-through-duplicate-loses-its-name](first-save-through-duplicate-loses-its-name.md): After a crash, a program's first save through a duplicate is a copy, and the older version has the name
+- [full-disk-refuses-a-logs-rotation](full-disk-refuses-a-logs-rotation.md): On a full disk, rotating an open log failed
 - [hidden-append-by-flag-is-misplaced](hidden-append-by-flag-is-misplaced.md): A node that cannot look at a program puts its appends by `RWF_APPEND` in conflict copies
 - [idle-emptier-holds-back-anothers-save](idle-emptier-holds-back-anothers-save.md): An idle program that has emptied a file holds back another's whole save
 - [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md): A writer cannot be killed while a living program's mapping of its file waits for a silent node
 - [log-opened-otherwise-stays-at-its-site](log-opened-otherwise-stays-at-its-site.md): A log that was opened with O_TRUNC, or got O_APPEND later, stayed at its site
 - [open-appender-repeats-its-lines](open-appender-repeats-its-lines.md): A program that keeps a log open can leave its lines in both sides of a conflict
+- [patcher-publishes-half-a-rewrite](patcher-publishes-half-a-rewrite.md): Patching and syncing a file that another program is overwriting in place sends the half to other sites
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that is paused shows an old version
 - [programs-directory-lock-holds-on-one-node](programs-directory-lock-holds-on-one-node.md): Two nodes can hold the lock on a directory that no shell has opened
 - [restored-site-repeats-renamed-file](restored-site-repeats-renamed-file.md): A restored site repeats a new file that has since been renamed
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (64)
+## Open, and not reached (61)
 
 - [absent-vessels-edit-hides-offices-moves](absent-vessels-edit-hides-offices-moves.md): A vessel that leaves before its bytes have arrived hides the offices' moves and deletes of those files
-- [appender-publishes-half-an-update](appender-publishes-half-an-update.md): So does appending to it on another node
 - [backup-outside-tree-passes-for-reading](backup-outside-tree-passes-for-reading.md): An editor that first copies the file to a backup outside the tree, as LibreOffice does, saves over another site's version with no copy
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
@@ -52,10 +54,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
 - [other-spelling-changes-working-directory](other-spelling-changes-working-directory.md): Where case is ignored, another user's spelling changes what `getcwd` says, and git then sees no changes
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
-- [patcher-publishes-half-a-rewrite](patcher-publishes-half-a-rewrite.md): Patching and syncing a file that another program is overwriting in place sends the half to other sites
 - [quarantine-merges-two-projects](quarantine-merges-two-projects.md): Two closed projects' folders of one name merge in `Quarantine/`
 - [refused-seed-leaves-a-member-behind](refused-seed-leaves-a-member-behind.md): A join from a damaged seed is refused, but leaves a member that has no node
-- [refused-temporary-takes-vacated-name](refused-temporary-takes-vacated-name.md): On a full disk, a temporary file whose second part was refused can take the name of a file that was just removed
 - [rename-of-reopened-temporary-empties-the-file](rename-of-reopened-temporary-empties-the-file.md): A file from `mktemp` that is renamed over another before its close shows empty at other sites, and stays so after a crash
 - [replaced-file-leaves-directory-its-old-date](replaced-file-leaves-directory-its-old-date.md): At other sites, a directory whose date was once set keeps it when a file in it is replaced
 - [restore-gives-file-back-to-former-owner](restore-gives-file-back-to-former-owner.md): When root restores an earlier version, the file goes back to a user from whom it has been taken
@@ -236,7 +236,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [full-disk-during-flush-stalls-node](full-disk-during-flush-stalls-node.md): A node applied nothing after its metadata store had met a full disk in a flush
 - [full-disk-fails-a-reader](full-disk-fails-a-reader.md): A reader got the error of another program's mapping
 - [full-disk-loses-wal-commits](full-disk-loses-wal-commits.md): A reader on a full disk undid a database's commits
-- [full-disk-refuses-a-logs-rotation](full-disk-refuses-a-logs-rotation.md): On a full disk, rotating an open log failed
 - [full-primary-stops-all-sharing](full-primary-stops-all-sharing.md): A full disk at the primary stopped the other sites from sharing
 - [git-broken-by-conflict-copy](git-broken-by-conflict-copy.md): A conflict copy of a branch broke git at every site
 - [going-back-again-duplicates-files](going-back-again-duplicates-files.md): Going back twice makes a needless file
@@ -477,6 +476,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [refused-mapping-fails-samba-reader](refused-mapping-fails-samba-reader.md): A refused save of a mapping made the file unreadable through Samba on other nodes
 - [refused-rewrite-corrupts-another-nodes-save](refused-rewrite-corrupts-another-nodes-save.md): A refused rewrite mixed another node's save with the old version
 - [refused-save-empties-file](refused-save-empties-file.md): A save that was refused for lack of room left an empty file at every site
+- [refused-temporary-takes-vacated-name](refused-temporary-takes-vacated-name.md): On a full disk, half a temporary file took the name of a file that had just been removed
 - [refused-write-is-read-back](refused-write-is-read-back.md): A reader saw bytes that had been refused
 - [rehearsed-upgrade-takes-live-nodes-bucket](rehearsed-upgrade-takes-live-nodes-bucket.md): Rehearsing an upgrade on a snapshot deleted the live node's files
 - [rekey-as-root-locks-the-service-out](rekey-as-root-locks-the-service-out.md): `rekey` as root locked the service out

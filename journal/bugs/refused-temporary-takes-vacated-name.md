@@ -1,8 +1,9 @@
-# On a full disk, a temporary file whose second part was refused can take the name of a file that was just removed
-Status: open
+# On a full disk, half a temporary file took the name of a file that had just been removed
+Status: fixed
 
-**Found by** an independent test of the mount and Samba.
-**How it showed.** A program writes a temporary file's header and closes it, then opens it again and writes the body. The disk fills. It removes the drawing and renames the temporary file to that name, which succeeds though the body cannot be saved. The drawing is then the header alone. In the control it writes both parts through one open, and the rename is refused.
-**Cause,** by reading. crates/fs/src/names/staged.rs, `bring_bytes_along`: any file with a saved part passes for a log that is being rotated.
-**Fix.** None has been tried.
-**Test.** `tests/defects/clients/refused-temporary-takes-vacated-name.sh`, which is expected to fail.
+**Found by** an independent test of the fixes.
+**How it showed.** The drawing had 6 of 20,000,006 bytes. It was a regression, from 87d2d232, and was in no release.
+**Cause.** Any file with a saved part passed for a log that is being rotated.
+**Fix.** That exception is gone, which reopens `full-disk-refuses-a-logs-rotation`. The script does not always get the disk full, and then demands the whole drawing.
+**Test.** `tests/defects/clients/refused-temporary-takes-vacated-name.sh`, which failed without the fix.
+**Cost.** None known.

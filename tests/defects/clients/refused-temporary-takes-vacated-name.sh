@@ -23,5 +23,5 @@ for size in 2M 2M 2M 256K; do
     for n in $(seq 60); do dd if=/dev/urandom of="$B/fill-$size-$n" bs=$size count=1 iflag=fullblock conv=fsync 2>/dev/null || break; done
 done
 does editor "os.unlink('$B/hull'); os.rename('$B/next', '$B/hull')" || holds "the rename is refused"
-does editor "os.close(file)" && untried "the disk was not full"
+does editor "os.close(file)" && [ "$(wc -c <"$B/hull")" = 20000006 ] && holds "room came back, and the drawing is whole"
 shows "the rename succeeded, and the drawing has $(wc -c <"$B/hull") of 20000006 bytes"

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use hawser_site::Site;
-use hawser_tree::{At, Fate, Ino, is_lock_name};
+use hawser_tree::{At, Ino, is_lock_name};
 
 use crate::open::file::{OpenFile, State};
 use crate::open::progress::SAVE_AFTER;
@@ -99,18 +99,8 @@ impl FileSystem {
         let Some(ino) = self.item_at(from).filter(|it| !it.body.is_directory()).map(|it| it.ino) else {
             return Ok(());
         };
-        let do_without = |error| {
-            let rows = self.0.site.view();
-            // As a log has, which is being rotated.
-            let has_whole_version = rows.stat(ino).is_ok_and(|it| it.body.bytes_apart().is_some())
-                && rows.tree().writing(ino).is_none_or(|it| it.fate == Fate::Sealed);
-            let replaces = if has_whole_version {
-                self.item_at(to).is_some()
-            } else {
-                rows.tree().is_or_was_just_taken(to)
-            };
-            if replaces { Err(error) } else { Ok(()) }
-        };
+        let do_without =
+            |error| if self.0.site.view().tree().is_or_was_just_taken(to) { Err(error) } else { Ok(()) };
         self.note_no_write_under_way(ino);
         self.save_staged(ino).await.or_else(do_without)?;
 
