@@ -66,7 +66,7 @@ impl FileSystem {
             return Err(Errno::AGAIN);
         }
         // Each transaction begins with a lock on the index, and must not go by one that others have left behind.
-        let database = self.database_indexed_by(&file, &request).await;
+        let database = self.database_indexed_by(&handle, &request).await;
         database.map_or(Ok(()), |database| self.check_index(&handle, database))?;
         handle.locks_database.fetch_or(is_on_database(&request), Ordering::Relaxed);
         file.is_database.fetch_or(is_on_database(&request), Ordering::Relaxed);
@@ -144,7 +144,7 @@ impl FileSystem {
     /// The lock that is in the way of this one, if any.
     pub async fn test_lock(&self, request: LockRequest, mode: Mode) -> Result<Option<Lock>> {
         let handle = self.0.handles.get(request.handle)?;
-        let database = self.database_indexed_by(&handle.file, &request).await;
+        let database = self.database_indexed_by(&handle, &request).await;
         let (site, lock) = (&self.0.site, request.on(&handle, mode).await);
         // Samba asks before each read, which another node's unsaved writes must not stop.
         let Some(database) = database else { return Ok(site.test_for_programs_lock(lock).await) };

@@ -98,13 +98,17 @@ impl Drop for Index {
 
 impl FileSystem {
     /// If `request` is for a lock on the index of a database that is in use, that database.
-    pub(crate) async fn database_indexed_by(&self, file: &OpenFile, request: &LockRequest) -> Option<Ino> {
+    ///
+    /// It may be one that has [lost its name](super::outdated). Its connection maps the same index, which must not start
+    /// afresh beneath it.
+    pub(crate) async fn database_indexed_by(&self, index: &Handle, request: &LockRequest) -> Option<Ino> {
         if request.family != Family::Posix || !(FIRST_LOCK_BYTE..=IN_USE_BYTE).contains(request.range.start())
         {
             return None;
         }
-        let role = self.role_of(&file.state.lock().await.item);
-        role.database.filter(|_| role.companion == Some(Companion::Index))
+        let role = self.role_of(&index.file.state.lock().await.item);
+        let current = role.database.filter(|_| role.companion == Some(Companion::Index));
+        current.or_else(|| self.outdated_database_of(index))
     }
 
     /// Whether to tell SQLite that an index which `is_free` is not, because a program on another node has waited longer.

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use hawser_site::Family;
-use hawser_tree::{At, Companion, Item};
+use hawser_tree::{At, Companion, Ino, Item};
 
 use super::{Backoff, is_on_database};
 use crate::callers::process::Process;
@@ -31,8 +31,20 @@ impl FileSystem {
     }
 
     fn log_at(&self, at: &At) -> Option<(Companion, Address)> {
-        let (kind, name) = Companion::of(&at.name).filter(|(kind, _)| *kind != Companion::Index)?;
+        self.companion_at(at).filter(|(kind, _)| *kind != Companion::Index)
+    }
+
+    fn companion_at(&self, at: &At) -> Option<(Companion, Address)> {
+        let (kind, name) = Companion::of(&at.name)?;
         Some((kind, Address::new(&self.0.site.view(), &At { dir: at.dir, name }, |_| None)))
+    }
+
+    /// If `index` was reached by an index's name, the version that its process has locked and that has lost the database's.
+    pub(super) fn outdated_database_of(&self, index: &Handle) -> Option<Ino> {
+        let (at, _) = self.reached_by(&self.0.site.view(), index.file.ino)?;
+        let (_, name) = self.companion_at(&at).filter(|(kind, _)| *kind == Companion::Index)?;
+        let has_lost_it = |it: &Handle| is_among(name, it.backoff.lock().lost_name.as_slice());
+        Some(self.0.handles.those(|it| it.process == index.process && has_lost_it(it)).first()?.file.ino)
     }
 
     /// The name that it was opened by, if it no longer has that.
