@@ -69,7 +69,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [setfacl-undoes-another-sites-chmod](setfacl-undoes-another-sites-chmod.md): `setfacl` at one site undoes another site's `chmod`, and opens the folder
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
-- [stale-editor-of-large-directory-leaves-no-copy](stale-editor-of-large-directory-leaves-no-copy.md): Replacing a directory leaves copies of only 1,024 unread files
 - [status-committed-beside-silent-node](status-committed-beside-silent-node.md): `status` says `committed` of a file that has unsaved writes on a silent node
 - [status-committed-for-unsent-rights](status-committed-for-unsent-rights.md): `status` says `committed` of a file whose new rights have not left the site
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
@@ -666,6 +665,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [stale-editor-missed](stale-editor-missed.md): An editor that only opened the new version overwrote it with no copy
 - [stale-editor-moves-unseen-version-away](stale-editor-moves-unseen-version-away.md): A slow stale editor left no copy if it kept its backup in another directory, under the file's own name
 - [stale-editor-of-a-directory-leaves-no-copy](stale-editor-of-a-directory-leaves-no-copy.md): A stale editor whose document is a directory left no copy of a part that it had not seen
+- [stale-editor-of-large-directory-leaves-no-copy](stale-editor-of-large-directory-leaves-no-copy.md): Replacing a directory leaves copies of only 1,024 unread files
 - [stale-editor-replaces-own-sites-side](stale-editor-replaces-own-sites-side.md): A stale editor left no copy of its own site's side of a conflict, if that site had done more work
 - [stale-editor-replaces-patched-version](stale-editor-replaces-patched-version.md): A stale editor replaced another site's work, once its own site had saved on top of that
 - [stale-editors-next-save-copies-its-backup](stale-editors-next-save-copies-its-backup.md): A stale editor's second save makes a needless copy of its backup

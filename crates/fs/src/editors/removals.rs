@@ -51,7 +51,10 @@ pub(crate) async fn let_go_of_removals(site: Site) {
             let since =
                 |removal| (removal, watched_since.get(&removal).copied().unwrap_or_else(Instant::now));
             let watched: HashMap<Removal, Instant> = rows.tree().removals().into_iter().map(since).collect();
-            let over = watched.iter().filter(|(it, since)| is_past(it, since.elapsed(), now(), own, &nodes));
+            let over = watched.iter().filter(|(it, since)| {
+                is_past(it, since.elapsed(), now(), own, &nodes)
+                    || it.by.node == own && rows.tree().is_succeeded(it)
+            });
             (Vec::from_iter(over.map(|(removal, _)| *removal)), watched)
         })
         .await;

@@ -5,7 +5,7 @@
 //!
 //! Or the version has followed a file that an editor had moved aside, and is deleted there once the new file has the name.
 
-use hawser_model::{Name, ObjectId, Place, Seen};
+use hawser_model::{Name, ObjectId, Place, Seen, Time};
 use hawser_rules::{Stamp, is_backup_of};
 
 use super::{Journal, Removal};
@@ -15,12 +15,22 @@ use crate::{Ascent, Call, RenameMode, Tree, View};
 /// How many of the places that a directory has been moved from are remembered.
 const MAX_LEFT: usize = 4;
 
-/// How many of a user's latest removals the move of a directory looks at.
+/// How many of a user's latest removals the move of a directory looks at. The others are [found later](View::is_succeeded).
 const MAX_PARTS: usize = 1024;
 
 impl View<'_> {
-    /// The file that `uid` has put where one at `place` used to be found, by replacing a directory.
-    fn counterpart(&self, uid: u32, mut place: Place) -> Option<Thing> {
+    /// Whether a directory that its user has replaced since `removal` has a file where the version was. To [let go](Tree::let_go_of_unseen) then makes the copy.
+    pub fn is_succeeded(&self, removal: &Removal) -> bool {
+        self.place_of_successor(removal).is_some()
+    }
+
+    pub(super) fn place_of_successor(&self, removal: &Removal) -> Option<Place> {
+        let place = self.record(removal.record).unseen?.face.place;
+        Some(self.counterpart(removal.uid, place, Some(removal.at))?.leader().place.clone())
+    }
+
+    /// The file that `uid` has put where one at `place` used to be found, by replacing a directory, `since` some time or ever.
+    fn counterpart(&self, uid: u32, mut place: Place, since: Option<Time>) -> Option<Thing> {
         let (mut below, mut ascent) = (Vec::new(), Ascent::default());
         while place.parent != ObjectId::ROOT {
             let id = ascent.pass(place.parent);
@@ -29,7 +39,7 @@ impl View<'_> {
             below.push(std::mem::replace(&mut place, branch.place.clone()).name);
             let left = record.moved_from.iter().filter(|(by, _)| *by == uid).map(|(_, left)| left);
             let mut vacated = left.chain(branch.removal().map(|_| &place));
-            let found = vacated.find_map(|left| self.file_in_successor(uid, id, left, &below));
+            let found = vacated.find_map(|left| self.file_in_successor(uid, id, left, &below, since));
             if found.is_some() {
                 return found;
             }
@@ -53,10 +63,20 @@ impl View<'_> {
     }
 
     /// `below` leads up from the file.
-    fn file_in_successor(&self, uid: u32, old: ObjectId, left: &Place, below: &[Name]) -> Option<Thing> {
+    fn file_in_successor(
+        &self,
+        uid: u32,
+        old: ObjectId,
+        left: &Place,
+        below: &[Name],
+        since: Option<Time>,
+    ) -> Option<Thing> {
         let mut thing = self.thing_named(&self.directory_of(left.parent)?, &left.name)?;
         let by = thing.leader().arrival.by;
-        if (by.site, by.uid) != (self.site(), uid) || thing.faces.iter().any(|face| face.seen.object == old) {
+        if (by.site, by.uid) != (self.site(), uid)
+            || thing.faces.iter().any(|face| face.seen.object == old)
+            || since.is_some_and(|since| by.seconds < since.parts().0)
+        {
             return None;
         }
         for name in below.iter().rev() {
@@ -104,9 +124,9 @@ impl Tree<'_> {
             // A conflict copy has left its original's name too, but no editor has moved it aside.
             let may_be_aside = !moved_directory && unseen.face.pinned_from.is_none();
             let successor = || view.successor_at_former_place(uid, unseen.face.seen).filter(|_| may_be_aside);
-            if let Some(file) = view.counterpart(uid, unseen.face.place.clone()).or_else(successor) {
+            if let Some(file) = view.counterpart(uid, unseen.face.place.clone(), None).or_else(successor) {
                 self.add_copy(uid, *unseen, &file.leader().place, journal);
-                self.let_go_of_unseen(&[removal]);
+                self.end_removal(&removal);
             }
         }
     }

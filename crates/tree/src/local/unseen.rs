@@ -200,7 +200,7 @@ impl Tree<'_> {
                 if is_save && !displaced.contains(&face.body) {
                     self.add_copy(uid, *unseen, &file.leader().place, journal);
                 }
-                self.let_go_of_unseen(&[removal]);
+                self.end_removal(&removal);
             }
         }
     }
@@ -231,18 +231,27 @@ impl Tree<'_> {
         edit.finish(journal);
     }
 
-    /// Takes `removals` for the plain deletes and moves that they seemed to be.
+    /// Takes `removals` for the plain deletes and moves that they seemed to be, unless they have [been succeeded](View::is_succeeded).
     pub fn let_go_of_unseen(&mut self, removals: &[Removal]) {
         for removal in removals {
-            let (key, mut others) = (key_of(removal.by.read), self.view().removals_after(removal.by.read));
-            let Some(position) = others.iter().position(|other| other == removal) else { continue };
-            others.remove(position);
-            match others.is_empty() {
-                true => self.txn.delete(Table::Meta, key),
-                false => self.txn.put(Table::Meta, key, &others),
+            let place = self.view().place_of_successor(removal);
+            if let Some((unseen, place)) = self.end_removal(removal).zip(place) {
+                self.hold_strays(vec![(unseen, place, true)]);
             }
-            self.store(removal.record, Record::default());
         }
+    }
+
+    /// Returns the version that was held for it.
+    pub(super) fn end_removal(&mut self, removal: &Removal) -> Option<Unseen> {
+        let (key, mut others) = (key_of(removal.by.read), self.view().removals_after(removal.by.read));
+        others.remove(others.iter().position(|other| other == removal)?);
+        match others.is_empty() {
+            true => self.txn.delete(Table::Meta, key),
+            false => self.txn.put(Table::Meta, key, &others),
+        }
+        let unseen = self.view().record(removal.record).unseen;
+        self.store(removal.record, Record::default());
+        unseen.map(|it| *it)
     }
 }
 
