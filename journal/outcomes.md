@@ -17,8 +17,8 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | Id | In short | Outcome | Evidence |
 |---|---|---|---|
 | K1 | `cp` or `rsync` over an unread version leaves only a record | Open | No script |
-| K2 | A backup outside the tree counts as reading | Open | `backup-outside-tree-passes-for-reading` |
-| K3 | One byte counts as reading | Open | `glance-passes-for-reading` |
+| K2 | A backup outside the tree counts as reading | Fixed | `backup-outside-tree-passes-for-reading` |
+| K3 | One byte counts as reading | Fixed | `glance-passes-for-reading` |
 | K4 | An edit follows a backup's name, and is deleted unread | Open | No script |
 | K5 | Saves within 2 s count as one | Open | `restore-passes-over-short-lived-file` |
 | K6 | `wait` passes over files under the mount | Fixed | `wait-passes-over-files-under-mount`. Such files can still be saved there, and need an import |
@@ -198,7 +198,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | N1 | Deleting may free no space | Open | K90 |
 | N2 | An old disk is a fault only if announced | Open | K15 |
 | N3 | A record after a mere open, or a restart | Does not show | D2 below. A stale editor left a copy in both cases, in one run each. For a program that knew no version, see K1 |
-| N4 | A backup outside the tree | Open | `backup-outside-tree-passes-for-reading` |
+| N4 | A backup outside the tree | Fixed | `backup-outside-tree-passes-for-reading` |
 | N5 | `wait` passes over missing versions | Open | No script |
 | N6 | A silent node's save fails if the file has been started | Open | No script |
 | N7 | Samba refuses after a pause, or on a second node | Open | K88, K89 |

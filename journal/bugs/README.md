@@ -20,10 +20,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (60)
+## Open, and not reached (58)
 
 - [absent-vessels-edit-hides-offices-moves](absent-vessels-edit-hides-offices-moves.md): A vessel that leaves before its bytes have arrived hides the offices' moves and deletes of those files
-- [backup-outside-tree-passes-for-reading](backup-outside-tree-passes-for-reading.md): An editor that first copies the file to a backup outside the tree, as LibreOffice does, saves over another site's version with no copy
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
 - [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
@@ -36,7 +35,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [fetch-passes-over-old-revision](fetch-passes-over-old-revision.md): `fetch` of an old revision succeeds without fetching the new one
 - [first-slow-save-breaks-off-and-name-stays-empty](first-slow-save-breaks-off-and-name-stays-empty.md): A save that breaks off between its renames leaves another site's edit under the backup's name
 - [git-gc-takes-vessels-own-commits](git-gc-takes-vessels-own-commits.md): After `git gc` ashore, a vessel's repository has no commits until the pack has arrived
-- [glance-passes-for-reading](glance-passes-for-reading.md): An editor that has read one byte of another site's version saves over it with no copy
 - [large-photograph-takes-twice-the-memory](large-photograph-takes-twice-the-memory.md): Making the patch for one large picture can take 400 MB
 - [locked-version-becomes-tentative-again](locked-version-becomes-tentative-again.md): A committed version can be called tentative again
 - [lossy-link-is-closed-for-too-many-gaps](lossy-link-is-closed-for-too-many-gaps.md): A fast link that loses a fifth of its packets is closed again and again
@@ -82,7 +80,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (655)
+## Fixed (657)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -103,6 +101,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [backup-leaves-out-damaged-history-in-silence](backup-leaves-out-damaged-history-in-silence.md): A backup left out a damaged deleted file without a word
 - [backup-of-edited-version-hides-file](backup-of-edited-version-hides-file.md): A file was out of sight when a later version became a backup, and was also saved over
 - [backup-of-running-node-commits-missing-bytes](backup-of-running-node-commits-missing-bytes.md): A backup that was copied from a running node called files committed that had no bytes
+- [backup-outside-tree-passes-for-reading](backup-outside-tree-passes-for-reading.md): An editor that first copies the file to a backup outside the tree, as LibreOffice does, saves over another site's version with no copy
 - [backup-restore-stops-at-lost-and-found](backup-restore-stops-at-lost-and-found.md): A restore onto a new file system stopped at `lost+found`
 - [backup-restored-in-place-commits-missing-bytes](backup-restored-in-place-commits-missing-bytes.md): A backup of a running node that is restored in place calls files committed that have no bytes
 - [bad-sector-stops-node](bad-sector-stops-node.md): One sector of a pack that could not be read kept a node from starting
@@ -237,6 +236,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [full-disk-loses-wal-commits](full-disk-loses-wal-commits.md): A reader on a full disk undid a database's commits
 - [full-primary-stops-all-sharing](full-primary-stops-all-sharing.md): A full disk at the primary stopped the other sites from sharing
 - [git-broken-by-conflict-copy](git-broken-by-conflict-copy.md): A conflict copy of a branch broke git at every site
+- [glance-passes-for-reading](glance-passes-for-reading.md): An editor that has read one byte of another site's version saves over it with no copy
 - [going-back-again-duplicates-files](going-back-again-duplicates-files.md): Going back twice makes a needless file
 - [going-back-keeps-concurrent-chmod](going-back-keeps-concurrent-chmod.md): Going back puts private bytes under a mode that was opened later
 - [going-back-leaves-file-as-conflict-copy](going-back-leaves-file-as-conflict-copy.md): Going back leaves a file under a conflict name

@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::callers::cached_size::cached_size;
+use crate::callers::outputs::{has_mapped, outputs};
 use crate::callers::process::{
     family_has_open, has_open, is_closing, is_output_or_mapped, is_reading_link, is_shell_or_flock,
     mapped_for_writing, may_create, open_as,
@@ -31,6 +32,8 @@ pub(crate) enum Inquiry {
     OpenAs { pid: u32, device: Device, path: Vec<u8> },
     IsShellOrFlock { thread: u32 },
     MayCreate { thread: u32 },
+    Outputs { pid: u32, device: Device },
+    HasMapped { pid: u32, device: Device, inode: u64 },
 }
 
 impl Inquiry {
@@ -48,6 +51,8 @@ impl Inquiry {
             }
             Self::IsShellOrFlock { thread } => codec::encode(&is_shell_or_flock(thread)),
             Self::MayCreate { thread } => codec::encode(&may_create(thread)),
+            Self::Outputs { pid, device } => codec::encode(&outputs(pid, device)),
+            Self::HasMapped { pid, device, inode } => codec::encode(&has_mapped(pid, device, inode)),
             Self::IsClosing { thread } => codec::encode(&is_closing(thread)),
             Self::IsReadingLink { thread } => codec::encode(&is_reading_link(thread)),
             Self::OpenAs { pid, device, path } => codec::encode(&open_as(pid, device, &path)),

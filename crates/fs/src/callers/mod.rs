@@ -3,5 +3,6 @@
 pub(crate) mod cached_size;
 pub(crate) mod dead_files;
 pub(crate) mod inquiry;
+pub(crate) mod outputs;
 pub(crate) mod process;
 pub(crate) mod system_call;

@@ -54,13 +54,18 @@ impl FileSystem {
     ) -> Option<Remover> {
         let (editor, file) = editor.zip(self.item_at(at))?;
         let present = Some(file.seen);
+        self.review_rereading(editor, name).await;
         let own = self.witness(editor, name, present, false).map(|it| it.by);
         // Lock files and a database's companions are removed unread as a matter of course, and get no copy for that.
         if is_lock_name(&at.name) || Companion::of(&at.name).is_some() || file.body.is_directory() {
             return own.filter(|own| own.read == file.seen);
         }
-        let ancestors = self.ancestors(editor, name).into_iter();
-        let mut others = Vec::from_iter(ancestors.filter_map(|it| self.witness(it, name, None, false)));
+        let ancestors = self.ancestors(editor, name);
+        for ancestor in &ancestors {
+            self.review_rereading(*ancestor, name).await;
+        }
+        let mut others =
+            Vec::from_iter(ancestors.iter().filter_map(|it| self.witness(*it, name, None, false)));
         // A process that knows the file, or works for one that does, is not working for a stranger.
         if others.is_empty() && self.0.editors.lock().basis(Some(editor), name).is_none() {
             let question = WhoHasRead { uid: editor.uid(), name, present, maker_of: None };

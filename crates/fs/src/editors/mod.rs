@@ -14,7 +14,9 @@
 pub(crate) mod deputies;
 pub(crate) mod editors_file;
 pub(crate) mod links;
+pub(crate) mod perusal;
 pub(crate) mod removals;
+mod rereadings;
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
@@ -28,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use crate::FileSystem;
 use crate::callers::process::Process;
 use crate::editors::editors_file::{EditorsFile, Opened};
+use crate::editors::rereadings::Rereadings;
 use crate::recent::Recent;
 
 /// Kept for each process apart, so that one which reads the whole tree displaces only its own. Most names count twice: see [`Address`].
@@ -115,6 +118,13 @@ struct Sighting {
     tie: Tie,
 }
 
+impl Sighting {
+    /// Whether the process has known no version there before `seen`, and has not read all of that.
+    fn is_first_look_at(self, seen: Seen) -> bool {
+        self.tie == Tie::Opened && self.basis.seen == seen
+    }
+}
+
 /// What a process has had to do with a name.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Tie {
@@ -122,7 +132,7 @@ pub(crate) enum Tie {
     Used,
     /// It has only renamed a file to that, perhaps as a backup. The basis is what it had read under the old name.
     Renamed,
-    /// It has opened a file there, and has read none of it.
+    /// It has opened a file there, and has not read all of it.
     Opened,
     /// It has made or read a symbolic link there, which says nothing of the file that this leads to.
     Link,
@@ -147,6 +157,7 @@ fn guess(seen: Seen) -> Basis {
 pub(crate) struct Editors {
     pub processes: Table<Process>,
     pub samba_users: Table<u32>,
+    pub rereadings: Rereadings,
     /// For each file that may be the temporary one of a save, who has created it and who has filled it while it was empty. With `mktemp` those differ.
     makers: Recent<Ino, [Option<Process>; 2]>,
     /// The records that `samba_users` has gained on this node, and that the neighbours have yet to be sent.
@@ -158,6 +169,7 @@ impl Editors {
         Self {
             processes: Table::new(Process::may_be_running),
             samba_users: Table::new(|_| true),
+            rereadings: Rereadings::new(),
             makers: Recent::new(MAKERS),
             news: Vec::new(),
         }
@@ -213,14 +225,14 @@ impl Editors {
         editor.into_iter().for_each(|editor| self.note(editor, name, Sighting { basis, tie }));
     }
 
-    /// The process has read `seen`. If it `is_copying`, that may have been for a backup, and behind Samba for a preview.
-    /// The editor then still has what was read before.
-    pub fn read(&mut self, editor: Option<Editor>, name: Address, seen: Seen, is_copying: bool) {
-        let Some(editor) = editor else { return };
-        let may_be_aside = is_copying || editor.process.is_samba();
-        let earlier = self.sighting(editor, name).filter(|it| may_be_aside && it.tie != Tie::Opened);
-        let basis = Basis { seen, may_be_outdated: earlier.is_some_and(|it| it.basis != seen.into()) };
-        self.note(editor, name, Sighting { basis, tie: Tie::Used });
+    /// The process has [read](perusal) a version. Behind Samba that may have been for a preview, and the editor then still has what was read before.
+    pub fn read(&mut self, editor: Editor, name: Address, mut basis: Basis) {
+        let earlier = self.sighting(editor, name);
+        let has_other = |it: Sighting| it.tie != Tie::Opened && it.basis != basis.seen.into();
+        basis.may_be_outdated |= editor.process.is_samba() && earlier.is_some_and(has_other);
+        let is_first_look =
+            basis.may_be_outdated && earlier.is_some_and(|it| it.is_first_look_at(basis.seen));
+        self.note(editor, name, Sighting { basis, tie: if is_first_look { Tie::Opened } else { Tie::Used } });
     }
 
     pub fn made(&mut self, editor: Option<Editor>, name: Address, file: &Item) {

@@ -335,6 +335,9 @@ impl FileSystem {
         let present = target.as_ref().map(|it| it.seen);
         let mover = Editor::new(self.0.threads.process_of(caller.thread), caller.uid).zip(source.as_ref());
         let editor = mover.map(|(mover, file)| self.renaming_editor(mover, file.ino, target_name));
+        if let Some(editor) = editor {
+            self.review_rereading(editor, target_name).await;
+        }
         let basis = match editor.zip(source.as_ref()) {
             Some((editor, file)) if self.0.editors.lock().basis(Some(editor), target_name).is_some() => {
                 let is_backup = hawser_rules::is_backup_of(&from.name, &to.name);

@@ -9,6 +9,7 @@ use hawser_tree::Basis;
 use parking_lot::{Mutex, RwLock};
 
 use crate::callers::process::Process;
+use crate::editors::perusal::Perusal;
 use crate::editors::{Address, Editor};
 use crate::locks::claims::Claim;
 use crate::locks::lost::Program;
@@ -74,8 +75,8 @@ pub(crate) struct Handle {
     pub is_blind: AtomicBool,
     /// The process, and the name that it opened.
     pub(super) document: Option<(Process, Address)>,
-    /// The size of a version that was new to it when it opened that, until it has read any of it. Otherwise 0.
-    pub(super) unread_bytes: AtomicU64,
+    /// What it has read of a version that was new to its process, until it has read all or has saved.
+    pub perusal: Mutex<Option<Perusal>>,
     /// Its reads and writes go past the kernel's cache of pages.
     pub bypasses_cache: bool,
     pub(super) run: Mutex<Run>,
@@ -179,6 +180,18 @@ impl Handle {
 
     pub fn has_staged(&self, state: &State) -> bool {
         state.unsaved.as_ref().is_some_and(|it| self.may_have_staged(it))
+    }
+
+    /// Its own edits are now made to the version that it opened.
+    pub fn has_read(&self) {
+        *self.basis.lock() = None;
+        self.knows_content.store(true, Ordering::Relaxed);
+        self.is_blind.store(false, Ordering::Relaxed);
+    }
+
+    /// Whether what it reads may be its own writing.
+    pub fn has_written_over(&self) -> bool {
+        self.has_written.load(Ordering::Relaxed) && self.knows_content.load(Ordering::Relaxed)
     }
 
     pub fn can_read(&self) -> bool {

@@ -8,6 +8,7 @@ use hawser_tree::{Basis, Ino, Item};
 use parking_lot::Mutex;
 
 use crate::callers::process::{Process, lineage};
+use crate::editors::perusal::Perusal;
 use crate::editors::{Address, Editor, Tie};
 use crate::locks::claims::Use;
 use crate::locks::lost::Program;
@@ -94,7 +95,6 @@ impl FileSystem {
 
         state.size_at_open = state.size_at_open.max(state.base().size);
 
-        let view = rows.tree();
         let (mut way, mut is_stale) = (Way { is_blind: true, ..Way::default() }, false);
         if let Some((at, by_conflict_name)) = self.reached_by(&rows, ino) {
             way.by_conflict_name = by_conflict_name;
@@ -102,7 +102,12 @@ impl FileSystem {
                 self.0.append_runs.lock().end_beside(&state.item);
             }
             let name = self.address_in(&rows, caller, &at);
-            let (editor, mut editors) = (Editor::new(process, caller.uid), self.0.editors.lock());
+            let editor = Editor::new(process, caller.uid);
+            if let Some(editor) = editor.filter(|_| !access.write) {
+                self.review_rereading(editor, name).await;
+            }
+            let mut editors = self.0.editors.lock();
+            let view = rows.tree();
             let (reads, basis) = (access.read && !access.truncate, editors.basis(editor, name));
             // SQLite starts a companion afresh without reading it, and loses nothing by that.
             let basis = basis.filter(|_| !view.is_companion_in_use(&state.item.place));
@@ -114,7 +119,7 @@ impl FileSystem {
             way.unread = reads && state.size() > 0 && (is_stale || lacks_proof());
             (way.name, way.is_blind) = (Some(name), basis.is_none() && (!reads || way.unread));
             if reads && !way.unread {
-                editors.read(editor, name, state.item.seen, false);
+                editor.into_iter().for_each(|it| editors.read(it, name, state.item.seen.into()));
             } else if reads && basis.is_none() {
                 editors.saw(editor, name, state.item.seen, Tie::Opened);
             } else {
@@ -158,6 +163,7 @@ impl FileSystem {
     ) -> Arc<Handle> {
         self.0.site.note_opened(&state.item);
         let document = process.zip(name);
+        let is_foreign = || self.0.site.view().tree().may_hold_foreign_work(&state.item);
         let handle = |id| Handle {
             id,
             file: file.clone(),
@@ -170,7 +176,7 @@ impl FileSystem {
             read_before,
             is_blind: is_blind.into(),
             document,
-            unread_bytes: if unread { state.size() } else { 0 }.into(),
+            perusal: unread.then(|| Perusal::new(state.size(), is_foreign())).into(),
             bypasses_cache: self.bypasses_cache(access),
             run: Mutex::default(),
             has_written: false.into(),

@@ -1,13 +1,10 @@
 //! Reading an open file: its newest saved version, under the writes that are staged on this node.
 
-use std::sync::atomic::Ordering;
-
 use bytes::Bytes;
 use hawser_model::Content;
 use hawser_site::BytesError;
 
 use crate::error::Cause;
-use crate::open::handles::Handle;
 use crate::open::stage::{Piece, Stage};
 use crate::{Errno, FileSystem, HandleId, Result};
 
@@ -56,18 +53,7 @@ impl FileSystem {
     ) -> Result<Bytes> {
         let (site, handle) = (&self.0.site, self.0.handles.get(handle)?);
         let rows = site.fresh().await;
-        if let Some(document) = handle.document
-            && offset < handle.unread_bytes.load(Ordering::Relaxed)
-            && handle.unread_bytes.swap(0, Ordering::Relaxed) > 0
-            && self.counts_as_seen(&handle, document)
-            && !handle.knows_content.swap(true, Ordering::Relaxed)
-        {
-            *handle.basis.lock() = None;
-            handle.is_blind.store(false, Ordering::Relaxed);
-            let seen = handle.file.state.lock().await.item.seen;
-            let is_copying = handle.read_before.is_some() && self.has_opened_output_since(&handle);
-            self.0.editors.lock().read(handle.editor(), document.1, seen, is_copying);
-        }
+        self.note_read(&handle, offset..offset.saturating_add(len as u64), is_for_cache).await;
         loop {
             let mut state = handle.file.state.lock().await;
             if let Some(index) = &state.index {
@@ -109,12 +95,6 @@ impl FileSystem {
             }
             return read.map_err(Cause::errno);
         }
-    }
-
-    /// Whether the process that opened `input` has since opened another file for writing, as whatever copies a file does.
-    fn has_opened_output_since(&self, input: &Handle) -> bool {
-        let is_later = |it: &Handle| it.process == input.process && it.id.0 > input.id.0;
-        !self.0.handles.those(|it| is_later(it) && it.may_write() && it.file.ino != input.file.ino).is_empty()
     }
 
     /// The inner error is about the bytes of `base`.

@@ -305,6 +305,8 @@ impl FileSystem {
             None => matches!(occasion, Occasion::Sync | Occasion::Close),
         };
         let writing = writing(state, role, is_asked);
+        let doubted = self.doubted_basis(state).await;
+        state.unsaved.iter_mut().for_each(|unsaved| unsaved.basis = doubted.or(unsaved.basis));
         let unsaved = state.unsaved.as_ref().expect("only the holder of the turn takes it");
         let Item { ino, seen, .. } = state.item;
         let (changes, has_other_access) = (state.unshown_changes.clone(), state.has_other_access);
@@ -435,6 +437,9 @@ impl FileSystem {
         let Unsaved { writers, by_real_name, uid, .. } =
             state.saved_as(site, item).expect("only the holder of the turn takes it");
         state.saver = Some(uid);
+        for editor in writers.values().flatten() {
+            self.0.editors.lock().rereadings.note_saved(editor.process(), state.base());
+        }
         for editor in writers.values().flatten().filter(|_| was_empty && state.base().size > 0) {
             self.0.editors.lock().gave_first_bytes(*editor, state.item.ino);
         }

@@ -1,0 +1,212 @@
+//! How much a handle has read of another site's version that was new to its process.
+//!
+//! Only all of it is proof of having seen that version. Over half may be a load that skips what it does not need, and is a guess.
+//! Less is a glance, after which the process still works from what it had. It may write over the very bytes that it has read, though.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+use hawser_tree::Basis;
+use serde::de::DeserializeOwned;
+
+use crate::FileSystem;
+use crate::callers::inquiry::Inquiry;
+use crate::editors::guess;
+use crate::gate::Device;
+use crate::open::closing::DESCRIPTORS_KNOWN_WITHIN;
+use crate::open::file::State;
+use crate::open::handles::Handle;
+use crate::open::stage::Piece;
+
+/// Reads that would make more separate ranges than this are not counted.
+const MOST_RANGES: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Share {
+    Nothing,
+    Little,
+    Most,
+    All,
+}
+
+pub(crate) struct Perusal {
+    /// Of the version that was opened.
+    size: u64,
+    /// Within a site the last save wins, so any read of its own version counts in full.
+    is_foreign: bool,
+    /// In order, and with gaps between them.
+    read: Vec<Range<u64>>,
+    read_bytes: u64,
+    /// The kernel reads pages for a mapping, but also on mere advice.
+    is_mapped: bool,
+    /// However much it reads, that may not be for the editor.
+    may_be_aside: bool,
+}
+
+impl Perusal {
+    pub fn new(size: u64, is_foreign: bool) -> Self {
+        Self { size, is_foreign, read: Vec::new(), read_bytes: 0, is_mapped: false, may_be_aside: false }
+    }
+
+    fn add(&mut self, range: Range<u64>) {
+        let mut joined = if self.is_foreign { range.start..range.end.min(self.size) } else { 0..self.size };
+        let first = self.read.partition_point(|it| it.end < joined.start);
+        let end = self.read.partition_point(|it| it.start <= joined.end);
+        if first < end || self.read.len() < MOST_RANGES {
+            for old in self.read.drain(first..end) {
+                self.read_bytes -= old.end - old.start;
+                joined = joined.start.min(old.start)..joined.end.max(old.end);
+            }
+            self.read_bytes += joined.end - joined.start;
+            self.read.insert(first, joined);
+        }
+    }
+
+    fn share(&self, bytes: u64) -> Share {
+        match bytes {
+            0 => Share::Nothing,
+            _ if bytes >= self.size => Share::All,
+            _ if bytes > self.size / 2 => Share::Most,
+            _ => Share::Little,
+        }
+    }
+
+    fn share_read(&self) -> Share {
+        self.share(self.read_bytes)
+    }
+
+    /// How much goes unread if only the `kept` ranges stay.
+    fn share_lost(&self, kept: &[Range<u64>]) -> Share {
+        let unread_in = |kept: &Range<u64>| {
+            let (start, end) = (kept.start.min(self.size), kept.end.min(self.size));
+            let read = self.read[self.read.partition_point(|it| it.end <= start)..].iter();
+            let read = read.take_while(|it| it.start < end).map(|it| it.end.min(end) - it.start.max(start));
+            end - start - read.sum::<u64>()
+        };
+        self.share(self.size - self.read_bytes - kept.iter().map(unread_in).sum::<u64>())
+    }
+}
+
+impl FileSystem {
+    /// Call it before `handle` is given the bytes of `range`.
+    pub(crate) async fn note_read(&self, handle: &Handle, range: Range<u64>, is_for_cache: bool) {
+        let is_within = |it: &&Perusal| range.start < it.size.min(range.end);
+        let so_far = handle.perusal.lock().as_ref().filter(is_within).map(|it| (it.read_bytes, it.is_mapped));
+        let (Some((read_bytes, was_mapped)), Some(editor), Some(name)) =
+            (so_far, handle.editor(), handle.name())
+        else {
+            return;
+        };
+        let (needs_mapping, mut may_be_aside) = (is_for_cache && handle.bypasses_cache, false);
+        if needs_mapping && !was_mapped && !handle.access.execute {
+            let (pid, inode) = (editor.process().pid(), handle.file.ino.0);
+            match self.look_at_process(|device| Inquiry::HasMapped { pid, device, inode }).await {
+                Some(false) => return,
+                is_mapped => may_be_aside = is_mapped.is_none(),
+            }
+        }
+        if read_bytes == 0 {
+            if !self.counts_as_seen(handle, (editor.process(), name)) || handle.has_written_over() {
+                return;
+            }
+            let item = handle.file.state.lock().await.item.clone();
+            self.begin_rereading(editor, name, &item).await;
+            handle.has_read();
+            may_be_aside |= handle.read_before.is_some() && self.has_opened_output_since(handle);
+        }
+        let seen = handle.file.state.lock().await.item.seen;
+        let mut slot = handle.perusal.lock();
+        let Some(perusal) = slot.as_mut() else { return };
+        let before = perusal.share_read();
+        perusal.add(range);
+        perusal.is_mapped |= needs_mapping;
+        perusal.may_be_aside |= may_be_aside;
+        let (share, may_be_aside) = (perusal.share_read(), perusal.may_be_aside);
+        if share != before && share != Share::Little && !handle.has_written_over() {
+            slot.take_if(|_| share == Share::All);
+            let basis = Basis { seen, may_be_outdated: share != Share::All || may_be_aside };
+            self.0.editors.lock().read(editor, name, basis);
+        }
+    }
+
+    /// The earlier version that a file's unsaved writes are based on, although a writer has read in the present one.
+    /// A writer who only may have missed that one is marked as blind.
+    pub(crate) async fn doubted_basis(&self, state: &State) -> Option<Basis> {
+        let unsaved = state.unsaved.as_ref()?;
+        let (mut kept, mut written) = (Vec::new(), 0);
+        for piece in unsaved.stage.pieces(state.base().size, 0..state.size()) {
+            match piece {
+                Piece::Base(range) => kept.push(range),
+                Piece::Staged(range) => written += range.end - range.start,
+                Piece::Zeros(_) => {}
+            }
+        }
+        let mut doubted = None;
+        for handle in Vec::from_iter(unsaved.writers.keys().filter_map(|id| self.0.handles.get(*id).ok())) {
+            let Some((editor, name)) = handle.editor().zip(handle.name()) else { continue };
+            self.0.editors.lock().rereadings.note_written(editor.process(), std::mem::take(&mut written));
+            if unsaved.stage.only_appends() {
+                continue;
+            }
+            let reviewed = self.review_rereading(editor, name).await;
+            // SQLite knows which of its pages hold nothing.
+            let is_partial = |it: &Perusal| it.read_bytes > 0 && !handle.locks_database.load(Relaxed);
+            let lost = handle.perusal.lock().take().filter(is_partial).map(|it| it.share_lost(&kept));
+            let unproven = guess(state.item.seen);
+            let basis = match lost {
+                None | Some(Share::Nothing) => reviewed,
+                Some(Share::Little) => reviewed.or(Some(unproven)),
+                Some(Share::Most | Share::All) => Some(handle.read_before.map_or(unproven, guess)),
+            };
+            handle.is_blind.fetch_or(basis == Some(unproven), Relaxed);
+            doubted = doubted.or(basis.filter(|it| *it != unproven));
+        }
+        doubted
+    }
+
+    /// Whether the process that opened `input` has since opened another file for writing, as whatever copies a file does.
+    fn has_opened_output_since(&self, input: &Handle) -> bool {
+        let is_later = |it: &Handle| it.process == input.process && it.id.0 > input.id.0;
+        !self.0.handles.those(|it| is_later(it) && it.may_write() && it.file.ino != input.file.ino).is_empty()
+    }
+
+    /// `None` if the process is hidden, or `/proc` takes too long.
+    pub(super) async fn look_at_process<T: DeserializeOwned + Send + 'static>(
+        &self,
+        inquiry: impl FnOnce(Device) -> Inquiry,
+    ) -> Option<T> {
+        let (shared, inquiry) = (self.0.clone(), inquiry(*self.0.device.get()?));
+        let look = hawser_site::blocking(move || shared.inquire(inquiry));
+        tokio::time::timeout(DESCRIPTORS_KNOWN_WITHIN, look).await.ok()?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_byte_counts_once_in_whatever_order_it_is_read() {
+        let mut perusal = Perusal::new(100, true);
+        for (range, share) in [
+            (90..4096, Share::Little),
+            (0..30, Share::Little),
+            (0..30, Share::Little),
+            (20..60, Share::Most),
+            (61..95, Share::Most),
+            (60..61, Share::All),
+        ] {
+            perusal.add(range);
+            assert_eq!(perusal.share_read(), share);
+        }
+    }
+
+    #[test]
+    fn only_bytes_that_are_neither_read_nor_kept_are_lost() {
+        let mut perusal = Perusal::new(100, true);
+        perusal.add(10..20);
+        assert_eq!(perusal.share_lost(&[0..12, 18..500]), Share::Nothing);
+        assert_eq!(perusal.share_lost(&[0..12, 21..100]), Share::Little);
+        assert_eq!(perusal.share_lost(&[]), Share::Most);
+    }
+}

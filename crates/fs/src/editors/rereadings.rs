@@ -1,0 +1,109 @@
+//! Tells an editor's reload from the reading that it does to make a backup.
+//!
+//! A process that knew an earlier version reads another site's newer one. Only what it then does with the bytes says why.
+//! So the reading is reviewed when the process next opens the file to read it, or is about to replace or remove it:
+//!
+//! - it has copied them to another file, which it is not working on: it still has the earlier version, and its save leaves a copy;
+//! - it has written enough outside the mount to have done so, or that cannot be known: its save leaves a record;
+//! - otherwise the reading stands.
+
+use hawser_model::{Body, Content, Seen};
+use hawser_tree::{Basis, Item};
+
+use crate::FileSystem;
+use crate::callers::inquiry::Inquiry;
+use crate::callers::outputs::Outputs;
+use crate::callers::process::Process;
+use crate::editors::{Address, Editor, Sighting, guess};
+use crate::recent::Recent;
+
+/// How many readings can wait for their review.
+const UNREVIEWED: usize = 1 << 16;
+
+struct Rereading {
+    earlier: Sighting,
+    content: Content,
+    /// As the reading began.
+    outputs: Option<Outputs>,
+}
+
+pub(crate) struct Rereadings {
+    unreviewed: Recent<(Process, Seen), Box<Rereading>>,
+    /// Whether the process has since saved those very bytes in the tree.
+    is_copied: Recent<(Process, Content), bool>,
+    /// How much each of those processes has written to the mount.
+    written: Recent<Process, u64>,
+}
+
+impl Rereadings {
+    pub fn new() -> Self {
+        Self {
+            unreviewed: Recent::new(UNREVIEWED),
+            is_copied: Recent::new(UNREVIEWED),
+            written: Recent::new(UNREVIEWED),
+        }
+    }
+
+    pub fn note_written(&mut self, process: Process, bytes: u64) {
+        self.written.get_mut(&process).into_iter().for_each(|written| *written += bytes);
+    }
+
+    pub fn note_saved(&mut self, process: Process, content: Content) {
+        self.is_copied.get_mut(&(process, content)).into_iter().for_each(|is_copied| *is_copied = true);
+    }
+}
+
+impl FileSystem {
+    /// Call it before `editor` reads the first bytes of `file`.
+    pub(super) async fn begin_rereading(&self, editor: Editor, name: Address, file: &Item) {
+        let earlier =
+            self.0.editors.lock().sighting(editor, name).filter(|it| !it.is_first_look_at(file.seen));
+        if let (Some(earlier), &Body::File(content)) = (earlier, &file.body)
+            && self.0.site.view().tree().may_hold_foreign_work(file)
+        {
+            let outputs = self.outputs_of(editor.process).await;
+            let Rereadings { unreviewed, is_copied, .. } = &mut self.0.editors.lock().rereadings;
+            unreviewed.insert((editor.process, file.seen), Rereading { earlier, content, outputs }.into());
+            is_copied.insert((editor.process, content), false);
+        }
+    }
+
+    /// Reviews what `editor` last read under `name`. Returns its basis, if that has changed.
+    pub(crate) async fn review_rereading(&self, editor: Editor, name: Address) -> Option<Basis> {
+        let (process, now) = (editor.process, self.0.editors.lock().sighting(editor, name)?);
+        let Rereading { earlier, content, outputs } =
+            *self.0.editors.lock().rereadings.unreviewed.remove(&(process, now.basis.seen))?;
+        let is_copied = self.0.editors.lock().rereadings.is_copied.get(&(process, content)) == Some(&true);
+        let unproven = Sighting { basis: guess(now.basis.seen), ..now };
+        let sighting = match outputs.zip(self.outputs_of(process).await) {
+            _ if is_copied => earlier,
+            Some((before, after)) => {
+                let written = after.bytes.saturating_sub(before.bytes);
+                let has_backup = before.empty.iter().any(|file| !after.worked_on.contains(file));
+                match (written >= content.size, has_backup) {
+                    (true, true) => earlier,
+                    (true, false) => unproven,
+                    // It may be compressed.
+                    (false, true) if written > 0 => unproven,
+                    (false, _) => return None,
+                }
+            }
+            None => unproven,
+        };
+        self.0.editors.lock().note(editor, name, sighting);
+        Some(sighting.basis)
+    }
+
+    /// Without what it has written to the mount. A server's say nothing of its clients.
+    async fn outputs_of(&self, process: Process) -> Option<Outputs> {
+        if process.is_samba() || process.is_nfs_server() {
+            return None;
+        }
+        let all: Outputs =
+            self.look_at_process(|device| Inquiry::Outputs { pid: process.pid(), device }).await?;
+        let written = &mut self.0.editors.lock().rereadings.written;
+        let here = written.get(&process).copied().unwrap_or_default();
+        written.insert(process, here);
+        Some(Outputs { bytes: all.bytes.saturating_sub(here), ..all })
+    }
+}
