@@ -17,6 +17,7 @@ pub(crate) mod links;
 pub(crate) mod perusal;
 pub(crate) mod removals;
 mod rereadings;
+mod successors;
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
@@ -160,6 +161,8 @@ pub(crate) struct Editors {
     pub rereadings: Rereadings,
     /// For each file that may be the temporary one of a save, who has created it and who has filled it while it was empty. With `mktemp` those differ.
     makers: Recent<Ino, [Option<Process>; 2]>,
+    /// The file that each process has created last.
+    last_made: Recent<Process, Ino>,
     /// The records that `samba_users` has gained on this node, and that the neighbours have yet to be sent.
     news: Vec<u8>,
 }
@@ -171,6 +174,7 @@ impl Editors {
             samba_users: Table::new(|_| true),
             rereadings: Rereadings::new(),
             makers: Recent::new(MAKERS),
+            last_made: Recent::new(MAKERS),
             news: Vec::new(),
         }
     }
@@ -242,7 +246,12 @@ impl Editors {
             file.seen,
             if file.body.kind() == Kind::Symlink { Tie::Link } else { Tie::Used },
         );
-        editor.into_iter().for_each(|editor| _ = self.makers.insert(file.ino, [Some(editor.process), None]));
+        if let Some(Editor { process, .. }) = editor {
+            self.makers.insert(file.ino, [Some(process), None]);
+            if file.body.kind() == Kind::File {
+                self.last_made.insert(process, file.ino);
+            }
+        }
     }
 
     /// What `editor` knows of a file follows it through a rename, or two through an exchange. To move a version is not to read it.

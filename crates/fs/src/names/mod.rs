@@ -337,6 +337,7 @@ impl FileSystem {
         let editor = mover.map(|(mover, file)| self.renaming_editor(mover, file.ino, target_name));
         if let Some(editor) = editor {
             self.review_rereading(editor, target_name).await;
+            self.announce_successor(editor, [&from, &to], source_name).await;
         }
         let basis = match editor.zip(source.as_ref()) {
             Some((editor, file)) if self.0.editors.lock().basis(Some(editor), target_name).is_some() => {

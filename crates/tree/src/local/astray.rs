@@ -4,13 +4,15 @@
 //! backup is sealed as a move too, and the edit then lies where nobody looks, and where the next save destroys it. The log says
 //! which versions have [strayed](hawser_rules::Trail) like that. Such a version gets a conflict copy where it was saved:
 //!
-//! - at once, if a program here had read the file at that place, and has put a new one there, whatever has become of that;
+//! - at once, if a program here had read the file at that place, and has put a new one there or had one ready, whatever has become of that;
+//! - when a program that knew another version deletes it, taking it for its own backup;
 //! - otherwise when a program that has not read it replaces or deletes it, and that place has, or soon gets, another file.
 //!
 //! A call only takes notes. The copy is made by [a command of its own](Tree::copy_strays), so that `rm -r` can finish first.
 //! That also brings back a conflict copy which has given way to [an empty file](Stray::Emptied).
 
 use hawser_model::{Action, Body, Content, ObjectId, Op, Place, Seen, Time};
+use hawser_rules::ends_like_a_backup;
 use serde::{Deserialize, Serialize};
 
 use super::{Journal, Unseen};
@@ -32,6 +34,7 @@ pub(crate) enum Stray {
     /// The file has left this place to make way for its next version.
     MadeWay(Place),
     /// The record's [unseen](Record::unseen) version had strayed from a place, and was destroyed unread. That place `was_in_use` then.
+    /// If the version has been given that place again, it gets its copy whether or not a file comes there.
     Destroyed { from: Place, was_in_use: bool, at: Time },
     /// The record's version was a conflict copy, and has given way to this file, which was empty. It returns unless that gets bytes.
     Emptied(Ino),
@@ -72,7 +75,9 @@ impl View<'_> {
             }
             (Some(Stray::Destroyed { from, was_in_use, .. }), Some(unseen))
                 if self.directory_of(from.parent).is_some()
-                    && (self.is_taken(from) || *was_in_use && self.file_at(&unseen.face.place).is_some()) =>
+                    && (self.is_taken(from)
+                        || unseen.face.place == *from
+                        || *was_in_use && self.file_at(&unseen.face.place).is_some()) =>
             {
                 vec![(*unseen, from.clone())]
             }
@@ -107,9 +112,11 @@ impl View<'_> {
     /// Whether a stray has just been deleted, and its document may be next.
     fn may_be_amid_deletes(&self, id: ObjectId, now: Time) -> bool {
         let Record { stray, unseen, .. } = self.record(id);
-        let Some((Stray::Destroyed { at, .. }, unseen)) = stray.as_deref().zip(unseen) else { return false };
+        let Some((Stray::Destroyed { from, at, .. }, unseen)) = stray.as_deref().zip(unseen) else {
+            return false;
+        };
         self.totals().timed_drafts > 0
-            && self.file_at(&unseen.face.place).is_none()
+            && (unseen.face.place == *from || self.file_at(&unseen.face.place).is_none())
             && seconds_between(*at, now) < LONGEST_DELETING_SECONDS
     }
 
@@ -139,7 +146,7 @@ impl View<'_> {
         Some(self.reissued(basis.seen))
     }
 
-    fn strayed_from(&self, face: &Face) -> Option<Place> {
+    pub(super) fn strayed_from(&self, face: &Face) -> Option<Place> {
         let record = self.record(face.seen.object);
         let branch = record.living().find(|branch| branch.head.id == face.seen.version)?;
         branch.strayed_from().filter(|from| !self.is_same_place(from, &face.place)).cloned()
@@ -157,7 +164,21 @@ impl View<'_> {
 }
 
 impl Tree<'_> {
-    /// Holds on to the [strays](View::strays_among) that a call has destroyed.
+    /// Holds on to the [strays](View::strays_among) that `call` has destroyed. An editor's cannot wait for a file to come to their place,
+    /// since the save that emptied that may have broken off.
+    pub(super) fn keep_strays(&mut self, call: &Call, mut strays: Vec<(Unseen, Place, bool)>) {
+        for (Unseen { face, .. }, from, _) in &mut strays {
+            let stray = self.view().record(face.seen.object).stray;
+            let is_editors = matches!(stray.as_deref(), Some(Stray::MadeWay(_)))
+                || matches!(call, Call::Unlink(_, Some(_)));
+            if is_editors && !ends_like_a_backup(&from.name) {
+                (face.place, face.arrival.by) = (from.clone(), face.author);
+            }
+        }
+        self.hold_strays(strays);
+    }
+
+    /// Holds on to destroyed versions, until each can be copied to its place.
     pub(super) fn hold_strays(&mut self, strays: Vec<(Unseen, Place, bool)>) {
         for (unseen, from, was_in_use) in strays {
             // Somebody may also have put it back themselves.
@@ -173,7 +194,19 @@ impl Tree<'_> {
         let Ok(file) = view.thing(ino) else { return };
         let (record, place) = (view.record(id), &file.leader().place);
         let is_succeeded = file.faces.iter().any(|face| face.seen.object == id);
-        if record.object.is_some() && !file.is_directory() && !is_succeeded {
+        if !is_succeeded && !file.is_directory() {
+            self.note_way_made_at(id, place);
+        } else if record.stray.as_deref() == Some(&Stray::MadeWay(place.clone()))
+            && record.living().all(|branch| branch.trail.is_none())
+        {
+            // The save was quick enough to be one, so nothing has moved.
+            self.store(id, Record { stray: None, ..record });
+        }
+    }
+
+    pub(super) fn note_way_made_at(&mut self, id: ObjectId, place: &Place) {
+        let record = self.view().record(id);
+        if record.object.is_some() {
             self.store(id, Record { stray: Some(Box::new(Stray::MadeWay(place.clone()))), ..record });
         }
     }

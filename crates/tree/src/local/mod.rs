@@ -112,7 +112,7 @@ impl Tree<'_> {
         let (strays, displaced) =
             (edit.tree.view().strays_among(unread), std::mem::take(&mut edit.displaced));
         edit.finish(journal);
-        self.hold_strays(strays);
+        self.keep_strays(call, strays);
         replaces.zip(ino).into_iter().for_each(|(read, ino)| self.note_made_way(read, ino));
         ino.into_iter().for_each(|ino| self.copy_unseen(uid, call, ino, &displaced, journal));
         self.copy_unseen_elsewhere(uid, call, moved_directory, journal);

@@ -61,8 +61,10 @@ impl Edit<'_, '_> {
         unread.retain(|(was, _)| !was.is_directory() && !known.contains(&was.body));
 
         for (was, adopted) in unread.iter().filter(|(was, _)| was.body != Body::File(Content::EMPTY)) {
-            // This site's own version may have been made from another's.
-            let version = (was.author.site != self.by.site).then_some(was.seen).or(adopted.map(|it| it.seen));
+            // This site's own version may have been made from another's, or have followed another's move to where nobody expects it.
+            let is_unexpected =
+                was.author.site != self.by.site || self.tree.view().strayed_from(was).is_some();
+            let version = is_unexpected.then_some(was.seen).or(adopted.map(|it| it.seen));
             let is_due = |it: &Seen| !self.tree.is_recorded(*it) && self.tree.view().branch_of(*it).is_some();
             if let Some(version) = version.filter(is_due) {
                 self.tree.txn.put(Table::Meta, key_of(version), &Unread { version, by: self.by });

@@ -58,6 +58,13 @@ pub struct Witness {
     pub is_bystander: bool,
 }
 
+impl Witness {
+    /// A program that has the successor of `version` ready, and moves that aside for it. A release that does not know this ignores it.
+    pub fn making_way(uid: u32, version: Seen) -> Self {
+        Self { uid, by: Remover { read: version, node: NO_NODE, process: None }, is_bystander: true }
+    }
+}
+
 impl View<'_> {
     /// All that the site is holding on to.
     pub fn removals(&self) -> Vec<Removal> {
@@ -129,9 +136,12 @@ impl Tree<'_> {
     }
 
     /// Holds on to the file that is about to leave a name, if a reader has not seen that version.
-    pub fn hold_if_unseen(&mut self, at: &At, Witness { uid, by, is_bystander }: Witness) {
+    pub fn hold_if_unseen(&mut self, at: &At, witness @ Witness { uid, by, is_bystander }: Witness) {
         let view = self.view();
         let Some(file) = view.file_named(at) else { return };
+        if witness == Witness::making_way(uid, by.read) {
+            return file.faces.iter().for_each(|face| self.note_way_made_at(face.seen.object, &face.place));
+        }
         let (read, mut removals) = (view.reissued(by.read), view.removals_after(by.read));
         let face = Face { ino: file.ino(), attrs: file.attrs(), ..file.leader().clone() };
         if face.seen == read {
