@@ -20,7 +20,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (57)
+## Open, and not reached (56)
 
 - [absent-vessels-edit-hides-offices-moves](absent-vessels-edit-hides-offices-moves.md): A vessel that leaves before its bytes have arrived hides the offices' moves and deletes of those files
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
@@ -79,7 +79,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (659)
+## Fixed (661)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -590,6 +590,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rewriting-in-place-gives-false-enospc](rewriting-in-place-gives-false-enospc.md): Rewriting a file's blocks again and again gave `ENOSPC` on an empty disk
 - [root-deleting-attributes-wedges-node](root-deleting-attributes-wedges-node.md): Root could stop a full node by deleting files with large attributes
 - [roots-chmod-by-handle-opens-another-file](roots-chmod-by-handle-opens-another-file.md): Root's `chmod` through an `O_PATH` descriptor opened up another user's file
+- [rsyncs-delta-passes-for-reading](rsyncs-delta-passes-for-reading.md): `rsync` from another machine replaces another site's version with no copy and no record
 - [running-program-is-overwritten-from-another-node](running-program-is-overwritten-from-another-node.md): A running program could be written over from another node
 - [running-program-is-overwritten](running-program-is-overwritten.md): A program that was running from the mount could be written over
 - [samba-delete-of-renumbered-name-does-nothing](samba-delete-of-renumbered-name-does-nothing.md): A delete through Samba does nothing while the name's earlier holder is open

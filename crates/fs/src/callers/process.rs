@@ -34,6 +34,9 @@ pub(crate) struct Process {
     /// It does not outlive the mount, so this is never stored.
     #[serde(skip)]
     is_nfs_server: bool,
+    /// Nor is this: nothing is proof after a restart.
+    #[serde(skip)]
+    is_rsync: bool,
 }
 
 /// Which process each of the latest callers belongs to. Reading that costs more than the rest of an open.
@@ -84,6 +87,7 @@ impl Process {
             started_ticks,
             is_samba: name == "smbd" || name.starts_with("smbd["),
             is_nfs_server: name == "ganesha.nfsd",
+            is_rsync: name == "rsync",
         })
     }
 
@@ -95,6 +99,11 @@ impl Process {
     /// Whether it acts for every user of every workstation, whom the mount cannot tell apart.
     pub fn is_nfs_server(self) -> bool {
         self.is_nfs_server
+    }
+
+    /// Whether it reads a file that it replaces only to spare a transfer. Its calls are those of `sed -i`, so only its name tells.
+    pub fn is_rsync(self) -> bool {
+        self.is_rsync
     }
 
     pub fn pid(self) -> u32 {

@@ -112,6 +112,7 @@ impl FileSystem {
             let item = handle.file.state.lock().await.item.clone();
             self.begin_rereading(editor, name, &item).await;
             handle.has_read();
+            may_be_aside |= editor.process().is_rsync();
             may_be_aside |= handle.read_before.is_some() && self.has_opened_output_since(handle);
         }
         let seen = handle.file.state.lock().await.item.seen;
