@@ -4,7 +4,7 @@
 //! mount point, a NUL, and then records. It is never synced: the processes that it tells of end with the kernel's cache.
 //! A thread of its own writes it, so that no open waits for a disk, or fails because that is full.
 //!
-//! Samba's clients outlive a reboot, so their users' table has a file of its own in the data directory, with only records.
+//! Samba's clients outlive a reboot, so their users' table has a file of its own in the data directory, with only records. That one is synced.
 
 use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File};
@@ -20,6 +20,8 @@ const DIRECTORY: &str = "/run/hawser-editors";
 /// In the data directory, for a node that does not start as root.
 const FALLBACK: &str = "editors";
 const OF_SAMBA: &str = "samba-editors";
+/// At most, so that a client that reads the whole tree does not keep the disk from saves.
+const SYNC_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
@@ -111,6 +113,10 @@ fn keep_writing(Opened { file, header }: &Opened, receiver: &Receiver<Records>) 
         }
         if !unwritten.is_empty() && write_end(file, offset, &unwritten).is_ok() {
             offset += std::mem::take(&mut unwritten).len() as u64;
+            if header.is_empty() {
+                let _ = file.sync_data();
+                std::thread::sleep(SYNC_EVERY);
+            }
         }
     }
 }
