@@ -7,14 +7,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use hawser_site::Site;
+use hawser_site::{Role, Site};
 use hawser_tree::{At, Ino, is_lock_name};
 
 use crate::open::file::{OpenFile, State};
-use crate::open::progress::SAVE_AFTER;
+use crate::open::progress::{Change, SAVE_AFTER};
 use crate::{Errno, FileSystem, Result, ToSave};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
+
+/// A node that has failed to save for this long, and does not count as down, has been refused.
+const SILENCE_SHOWS_WITHIN: Duration = Duration::from_secs(4);
 
 /// How an open file has lost its name. Each field is one of its numbers, since a save may bring it back under a greater one.
 #[derive(Default)]
@@ -94,30 +97,75 @@ impl FileSystem {
         Ok(())
     }
 
-    /// Call it before the file at `from` takes the name `to`. Its bytes may stay behind only if it replaces nothing.
+    /// Call it before the file at `from` takes the name `to`.
     pub(super) async fn bring_bytes_along(&self, from: &At, to: &At) -> Result<()> {
-        let Some(ino) = self.item_at(from).filter(|it| !it.body.is_directory()).map(|it| it.ino) else {
-            return Ok(());
-        };
-        let do_without =
-            |error| if self.0.site.view().tree().is_or_was_just_taken(to) { Err(error) } else { Ok(()) };
+        let Some(file) = self.item_at(from).filter(|it| !it.body.is_directory()) else { return Ok(()) };
+        let (site, ino) = (&self.0.site, file.ino);
         self.note_no_write_under_way(ino);
-        self.save_staged(ino).await.or_else(do_without)?;
-
-        // By then a node has saved of its own accord, or has been given up.
-        let (site, until) = (&self.0.site, Instant::now() + 2 * SAVE_AFTER);
-        while let Some(ask) = self.0.ask_neighbours.get()
-            && site.view().tree().is_being_written_elsewhere(ino, site.node())
+        if let Err(error) = self.save_staged(ino).await
+            && self.needs_all_bytes(ino, from, to).await
         {
-            ask(ToSave::File(ino)).await;
-            if !site.fresh().await.tree().is_only_created(ino) {
-                break;
-            }
-            if Instant::now() > until {
-                return do_without(Errno::BUSY);
+            return Err(error);
+        }
+
+        let Some(ask) = self.0.ask_neighbours.get() else { return Ok(()) };
+        let (began, writers) = (Instant::now(), || site.view().tree().writers_elsewhere(ino, site.node()));
+        while !writers().is_empty() {
+            let have_saved = ask(ToSave::File(ino)).await;
+            let is_only_created = site.fresh().await.tree().is_only_created(ino);
+            let needs_all = self.needs_all_bytes(ino, from, to).await;
+            let is_up = |node| site.nodes().iter().any(|it| it.member.id == node && it.role != Role::Down);
+            let is_refused = writers().into_iter().any(|node| !have_saved.contains(&node) && is_up(node));
+            let may_go = match is_only_created {
+                true => !needs_all && is_refused && began.elapsed() > SILENCE_SHOWS_WITHIN,
+                false => !needs_all || !is_refused,
+            };
+            // By then a node has saved of its own accord, or has been given up.
+            if may_go || began.elapsed() > 2 * SAVE_AFTER {
+                return if may_go || !needs_all { Ok(()) } else { Err(Errno::BUSY) };
             }
             tokio::time::sleep(ASK_AGAIN_AFTER).await;
         }
         Ok(())
+    }
+
+    /// Whether the file would pass for the next version of another. A log that is rotated does not, and is whole without its last lines.
+    async fn needs_all_bytes(&self, ino: Ino, from: &At, to: &At) -> bool {
+        let site = &self.0.site;
+        if !is_rotation(from.name.as_bytes(), to.name.as_bytes()) {
+            return site.view().tree().is_or_was_just_taken(to);
+        }
+        let mut is_half = site.view().tree().writing(ino).is_some_and(|it| it.fate.is_half());
+        for (_, file) in self.open_as(ino) {
+            is_half |= file.state.lock().await.progress.change() > Change::Appended;
+        }
+        is_half && self.item_at(to).is_some()
+    }
+}
+
+/// Whether a name only gains a number or a date, as in `log.1` or `bridge-2027-01-09.log`.
+fn is_rotation(from: &[u8], to: &[u8]) -> bool {
+    let is_mark = |byte: &u8| b".-_".contains(byte);
+    let gained = |(start, end): (&[u8], &[u8])| to.strip_prefix(start)?.strip_suffix(end);
+    (1..=from.len()).filter_map(|at| gained(from.split_at(at))).any(|gained| {
+        gained.first().is_some_and(is_mark)
+            && gained.last().is_some_and(u8::is_ascii_digit)
+            && gained.iter().all(|byte| byte.is_ascii_digit() || is_mark(byte))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rotation_adds_a_number_and_a_save_takes_one_away() {
+        for (log, old) in [("log", "log.1"), ("a.log", "a.log-20270109"), ("a.log", "a.2027-01-09.log")] {
+            assert!(is_rotation(log.as_bytes(), old.as_bytes()), "{old}");
+            assert!(!is_rotation(old.as_bytes(), log.as_bytes()), "{old}");
+        }
+        for (from, to) in [("next", "hull"), ("hull", "hull"), ("hull", "hull.dwg"), ("hull", "hull2")] {
+            assert!(!is_rotation(from.as_bytes(), to.as_bytes()), "{to}");
+        }
     }
 }

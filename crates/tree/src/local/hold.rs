@@ -19,10 +19,11 @@ impl View<'_> {
         self.hold_on(ino).is_some_and(|hold| !hold.saved)
     }
 
-    /// Whether a node other than `here` holds a file, and has not said that it is finished.
-    pub fn is_being_written_elsewhere(&self, ino: Ino, here: NodeId) -> bool {
+    /// The nodes other than `here` that hold a file, unless they have said that it is finished.
+    pub fn writers_elsewhere(&self, ino: Ino, here: NodeId) -> Vec<NodeId> {
         let hold = self.hold_on(ino).filter(|hold| !hold.writing.is_finished);
-        hold.is_some_and(|hold| hold.holders.iter().any(|(by, _)| ![here, NO_NODE].contains(by)))
+        let holders = hold.into_iter().flat_map(|hold| hold.holders).map(|(by, _)| by);
+        holders.filter(|by| ![here, NO_NODE].contains(by)).collect()
     }
 
     /// Whether the database at `place` has a log or journal that a dead node has left, and none that a program has written since.
