@@ -23,13 +23,11 @@ while True:
     for name in names: open(name, "w").close()
     for name in names: os.unlink(name)' "$B/decks"
 
-# That a listing of decks/ can fail is nfs-listing-of-busy-folder-fails.
 must by 7001 "
 LIBRARY.nfs_readdir.restype = ctypes.POINTER(ctypes.c_char_p * 2)
 for path in ['/hulls', '/decks'] * 5:
     folder, names = ctypes.c_void_p(), []
-    try: nfs.call('opendir', path, ctypes.byref(folder))
-    except FileNotFoundError: assert path == '/decks'; continue
+    nfs.call('opendir', path, ctypes.byref(folder))
     while entry := LIBRARY.nfs_readdir(nfs.context, folder): names.append(entry.contents[1])
     names = [name for name in names if name.startswith(b'frame')]
     if len(names) != 600 or len(set(names)) != 600: print('a listing lacks', 600 - len(set(names)), 'drawings and repeats', len(names) - len(set(names)))"

@@ -5,6 +5,7 @@
 //! directory is read on another thread, while the caller works through the pages that are ready.
 //!
 //! An NFS server opens the directory anew for each call. Its offsets are hashes of the names, which hold in any view.
+//! It looks each name up before it closes the directory, and one miss would fail the listing. So it finds what it was listed.
 //!
 //! That memory is the node's, so each user has only so much of it.
 
@@ -14,7 +15,7 @@ use std::sync::Arc;
 
 use hawser_model::Kind;
 use hawser_site::View;
-use hawser_tree::{Cursor, Ino, Item, Listed};
+use hawser_tree::{At, Cursor, Ino, Item, Listed};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -115,18 +116,36 @@ pub(crate) struct DirHandle {
     /// As it was when it was opened. Like a file, it answers for itself after it has been removed.
     opened: Option<Item>,
     pages: Mutex<Option<Pages>>,
+    /// The thread of an NFS server that is reading it, and what its names are from.
+    served: Mutex<Option<(u32, View)>>,
 }
 
 impl FileSystem {
     /// Opens a directory.
     pub fn open_dir(&self, dir: Ino) -> HandleId {
         let opened = self.item(&self.0.site.view(), dir).ok().map(|(item, _)| item);
-        self.0.dir_handles.add(|_| DirHandle { dir, opened, pages: Mutex::default() }).0
+        self.0
+            .dir_handles
+            .add(|_| DirHandle { dir, opened, pages: Mutex::default(), served: Mutex::default() })
+            .0
     }
 
     /// If a program has this directory open, what it opened.
     pub(crate) fn opened_dir(&self, dir: Ino) -> Option<Item> {
         self.0.dir_handles.those(|handle| handle.dir == dir).iter().find_map(|handle| handle.opened.clone())
+    }
+
+    /// What an NFS server has been listed `at` a name, if its listing is still under way.
+    pub(super) fn as_listed_for(&self, caller: Caller, at: &At) -> Option<Item> {
+        let rows_of = |handle: &DirHandle| {
+            let served = handle.served.lock();
+            served.as_ref().filter(|(thread, _)| *thread == caller.thread).map(|(_, rows)| rows.clone())
+        };
+        let handle = self.0.dir_handles.those(|it| it.dir == at.dir && rows_of(it).is_some()).pop()?;
+        let rows = rows_of(&handle)?;
+        let item = rows.lookup(at.dir, &at.name).ok()?;
+        self.remember(rows.position(), &item, at.clone());
+        Some(item)
     }
 
     /// Closes a directory.
@@ -147,7 +166,10 @@ impl FileSystem {
                 handle.pages.lock().take();
                 let (rows, dir) = (self.0.site.fresh().await, handle.dir);
                 let pages = match self.acts_for_workstations(caller) {
-                    true => hawser_site::blocking(move || list_by_hash(&rows, dir, share)).await?,
+                    true => {
+                        *handle.served.lock() = Some((caller.thread, rows.clone()));
+                        hawser_site::blocking(move || list_by_hash(&rows, dir, share)).await?
+                    }
                     false => list(rows, dir, share)?,
                 };
                 handle.pages.lock().insert(pages).clone()

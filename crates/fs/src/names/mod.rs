@@ -61,7 +61,13 @@ impl FileSystem {
         let name = caller.map_or(name.into(), |caller| self.name_from(caller, name));
         let at = At { dir, name: Name::new(name).map_err(Cause::errno)? };
         let rows = self.0.site.fresh().await;
-        let item = rows.lookup(dir, &at.name).map_err(Cause::errno)?;
+        let found = rows.lookup(dir, &at.name).map_err(Cause::errno);
+        if found.is_err()
+            && let Some(gone) = caller.and_then(|caller| self.as_listed_for(caller, &at))
+        {
+            return Ok(self.with_unsaved(&rows, &gone).await);
+        }
+        let item = found?;
         if let Some(caller) = caller
             && self.needs_true_spelling(caller, &rows, &at, &item).await
         {
