@@ -21,6 +21,9 @@ use crate::open::handles::Handle;
 use crate::open::save::{Occasion, Turn};
 use crate::{Errno, FileSystem, HandleId, Result};
 
+/// For what others save between a write and its close.
+const MARGIN_BYTES: u64 = 32 << 20;
+
 impl State {
     /// Whether programs have built on the unsaved writes, which must then not be thrown away.
     fn is_built_on(&self) -> bool {
@@ -47,6 +50,20 @@ impl State {
 }
 
 impl FileSystem {
+    /// Call it after a write. Windows tells no program that its close has failed, so if other nodes
+    /// may lack the room, each of Samba's writes is saved at once, and fails if that does.
+    pub(crate) async fn refuse_in_time(&self, handle: &Handle, turn: &Turn<'_>) -> Result<()> {
+        if handle.of_samba().is_none() || !self.has_neighbours() {
+            return Ok(());
+        }
+        let own =
+            handle.file.state.lock().await.unsaved.as_ref().map_or(0, |it| it.stage.room_needed_elsewhere());
+        if own > 0 && self.0.site.majority_may_lack(own + self.0.staging.taken_bytes() + MARGIN_BYTES).await {
+            self.save(&handle.file, turn, Occasion::Unasked).await?;
+        }
+        Ok(())
+    }
+
     /// Call it after every save. It begins to keep the file's writes, or ends that.
     pub(crate) async fn keep_if_refused(&self, file: &OpenFile, turn: &Turn<'_>, saved: Result<()>) {
         let (site, state) = (&self.0.site, file.state.lock().await);

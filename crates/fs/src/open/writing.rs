@@ -148,7 +148,8 @@ impl FileSystem {
         while staged == Err(Errno::NOSPC) && room.find().await {
             staged = self.stage_from(source, handle, &mut *file.state.lock().await, &edit);
         }
-        staged
+        staged?;
+        self.refuse_in_time(handle, &turn).await
     }
 
     /// The caller has the file's turn.

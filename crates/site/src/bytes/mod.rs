@@ -25,6 +25,7 @@ mod search;
 mod secure;
 mod serve;
 mod share;
+mod spare;
 mod stranded;
 mod usage;
 mod wholesale;
@@ -99,6 +100,7 @@ pub(crate) struct Keeper {
     room: room::Room,
     allowances: allowance::Allowances,
     windows: ahead::Windows,
+    spare: spare::Spare,
     direct_reads: Semaphore,
     takes_cargo: AtomicBool,
     convoy: secure::Convoy,
@@ -127,6 +129,7 @@ impl Keeper {
             room: Default::default(),
             allowances: Default::default(),
             windows: Default::default(),
+            spare: Default::default(),
             direct_reads: Semaphore::new(direct_reads),
             convoy: Default::default(),
             secured: Mutex::default(),

@@ -72,6 +72,8 @@ pub(super) enum Give {
     LastWrites(u64),
     /// The reply is `(Option<ObjectId>, Vec<Content>)`: where a page of objects ends, and what must be kept for them.
     Roots(Roots),
+    /// The reply is `u64`: how much it has room to save.
+    FreeBytes,
 }
 
 impl Site {
@@ -172,6 +174,7 @@ impl Site {
                 store.read_piece(piece).map(|it| codec::encode(&it)).unwrap_or_default()
             }
             Ok(Give::Room) => codec::encode(&room::has_room(store)),
+            Ok(Give::FreeBytes) => store.space().map(|it| codec::encode(&it.free_bytes)).unwrap_or_default(),
             Ok(Give::Reserve) => codec::encode(&super::allowance::is_low(store)),
             Ok(Give::Borrowed) => codec::encode(&site.0.keeper.reach.borrowed(store)),
             Ok(Give::Pin(content)) => {

@@ -26,6 +26,10 @@ impl Extent {
         }
     }
 
+    fn data_bytes(&self) -> u64 {
+        if let Self::Zeros(_) = self { 0 } else { self.len() }
+    }
+
     fn seam_bytes(&self) -> u64 {
         if let Self::Stored(.., seam_bytes) = self { *seam_bytes } else { 0 }
     }
@@ -47,6 +51,7 @@ impl Extent {
 pub(super) struct Extents {
     by_offset: BTreeMap<u64, Extent>,
     seam_bytes: u64,
+    data_bytes: u64,
 }
 
 impl Extents {
@@ -59,6 +64,11 @@ impl Extents {
         self.seam_bytes
     }
 
+    /// All but the holes.
+    pub fn data_bytes(&self) -> u64 {
+        self.data_bytes
+    }
+
     pub fn insert(&mut self, offset: u64, extent: Extent) {
         if extent.len() == 0 {
             return;
@@ -69,6 +79,7 @@ impl Extents {
 
     fn put(&mut self, offset: u64, extent: Extent) {
         self.seam_bytes += extent.seam_bytes();
+        self.data_bytes += extent.data_bytes();
         self.by_offset.insert(offset, extent);
     }
 
@@ -79,6 +90,7 @@ impl Extents {
             let last = last.clone();
             self.by_offset.remove(&start);
             self.seam_bytes -= last.seam_bytes();
+            self.data_bytes -= last.data_bytes();
             if start < range.start {
                 self.put(start, last.slice(0, range.start - start));
             }

@@ -201,6 +201,11 @@ impl Stage {
         self.extents.seam_bytes() + self.allowance.taken_bytes() as u64
     }
 
+    /// About the most that it will take of another node's disk.
+    pub fn room_needed_elsewhere(&self) -> u64 {
+        self.extents.seam_bytes() + self.extents.data_bytes()
+    }
+
     fn write(&mut self, offset: u64, data: &Bytes) -> Result<()> {
         let has_room = |stage: &Self| {
             stage.allowance.store().admit(stage.room_needed() + data.len() as u64, Purpose::Save)

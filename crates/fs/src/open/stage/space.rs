@@ -43,6 +43,11 @@ impl StagingSpace {
         }))
     }
 
+    /// What all stages have in memory.
+    pub fn taken_bytes(&self) -> u64 {
+        (NODE_BYTES - self.0.free_bytes.load(Ordering::Relaxed)) as u64
+    }
+
     pub(super) fn store_piece(&self, chunks: &Chunks) -> Result<Saved> {
         let (saved, fresh) = self.0.store.save_chunks(chunks)?;
         (self.0.send_ahead)(&saved, fresh);
