@@ -1,8 +1,9 @@
-# Patching and syncing a file that another program is overwriting in place sends the half to other sites
-Status: tried and failed
+# Patching and syncing a file that another program was overwriting in place sent the half to other sites
+Status: fixed
 
 **Found by** an independent test of the mount and Samba.
-**How it showed.** A job overwrites a model of 2 MB from its start, as `dd conv=notrunc` does, and has written 1 MB. Another program changes the last byte, and syncs. The other site shows the half under the real name, and after a crash it has the name at both. In the control the other program only syncs.
-**Cause,** by reading. crates/fs/src/open/progress.rs, `speaks_for`: a patcher speaks for whoever began at the top, however much of the file that has overwritten.
-**Fix.** 767a67ac cured it, but [took back synced records](synced-record-is-taken-back.md). Mending that in 87d2d232 reopened it.
-**Test.** `tests/defects/clients/patcher-publishes-half-a-rewrite.sh`, which is expected to fail.
+**How it showed.** A job had overwritten half of a model from its start. Another program changed the last byte, and synced. The half had the name at both sites.
+**Cause.** A patcher spoke for whoever had begun at the top, however far that had got. Speaking for none of them [took back synced records](synced-record-is-taken-back.md).
+**Fix.** It speaks only for one that has made a single write there, of up to 64 KiB (`FromTop`, `fs/src/open/progress.rs`). The first write of a rewrite cannot be told from that.
+**Test.** `tests/defects/clients/patcher-publishes-half-a-rewrite.sh`, which failed without the fix.
+**Cost.** A first record that is written in two parts passes for a rewrite. Others' records then wait for its program, and a crash leaves them in a copy.

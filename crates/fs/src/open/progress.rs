@@ -4,6 +4,7 @@
 //! depends on whether they only add to the file or replace what it had.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use hawser_tree::Writing;
@@ -21,6 +22,9 @@ const UNFINISHED_AFTER: Duration = Duration::from_secs(600);
 
 /// The kernel follows the last close of a file with a release well within this.
 const LAST_CLOSE_WITHIN: Duration = Duration::from_secs(1);
+
+/// A longer write at the start of a file is the beginning of a rewrite.
+const LONGEST_RECORD_BYTES: u64 = 64 << 10;
 
 /// What a handle has done to the file since that was last known to be whole. Each includes the one before.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -85,11 +89,20 @@ struct Writer {
     saves_by_closing: bool,
     /// The handle that has emptied the file since this one's last write.
     wiped_out_by: Option<HandleId>,
-    /// The first write of its open was at the start of the file, which has not been whole since.
-    began_at_top: bool,
+    from_top: FromTop,
     /// Its last write was a page of a mapping, which may be any handle's.
     wrote_back: bool,
     word: Word,
+}
+
+/// How a handle has gone on, if the first write of its open was at the start of the file, and that has not been whole since.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FromTop {
+    No,
+    /// One short write, which ended here. It may have been the first of the file's records.
+    Record(u64),
+    /// It is working its way through the file.
+    Onwards,
 }
 
 /// What a program has said of a handle's writes since the last of them.
@@ -115,7 +128,7 @@ impl Writer {
             overwritten_to,
             saves_by_closing,
             wiped_out_by,
-            began_at_top: false,
+            from_top: FromTop::No,
             wrote_back: false,
             word: Word::Saved,
         }
@@ -127,7 +140,7 @@ impl Writer {
 
     /// Whether it seems to be writing all of the file, and not only some records in it.
     fn writes_all(&self) -> bool {
-        self.began_afresh || self.began_at_top
+        self.began_afresh || self.from_top != FromTop::No
     }
 }
 
@@ -170,8 +183,14 @@ impl Progress {
         self.writers.entry(writer).and_modify(|writer| writer.wrote_back = true);
     }
 
-    pub fn note_start_at_top(&mut self, writer: HandleId) {
-        self.writers.entry(writer).and_modify(|writer| writer.began_at_top = true);
+    /// A call has `changed` that range. It may be the first of its open to change anything.
+    pub fn note_place(&mut self, writer: HandleId, changed: &Range<u64>, is_first: bool) {
+        let Some(Writer { from_top, .. }) = self.writers.get_mut(&writer) else { return };
+        if is_first && changed.start == 0 && changed.end <= LONGEST_RECORD_BYTES {
+            *from_top = FromTop::Record(changed.end);
+        } else if is_first && changed.start == 0 || *from_top == FromTop::Record(changed.start) {
+            *from_top = FromTop::Onwards;
+        }
     }
 
     /// The writers that may have left half of something. An append is whole by itself.
@@ -187,15 +206,18 @@ impl Progress {
         // A file that somebody patches has records, and the first of those is at its top.
         let patches = self.writers.get(&handle).is_some_and(Writer::patches);
         let is_shared = |it: &Writer| {
-            could_be_mapped && it.wrote_back || has_offsets && !it.writes_all() || patches && !it.began_afresh
+            could_be_mapped && it.wrote_back
+                || has_offsets && !it.writes_all()
+                || patches && !it.began_afresh && it.from_top != FromTop::Onwards
         };
         handle == other
             || self.refusal(other, false).is_none() && self.writers.get(&other).is_some_and(is_shared)
     }
 
-    /// Whether those that are unfinished have each changed some records in the middle.
+    /// Whether some are unfinished, and each has changed some records in the middle.
     pub fn only_patches(&self) -> bool {
-        self.unfinished().map(|id| &self.writers[&id]).all(Writer::patches)
+        self.unfinished().next().is_some()
+            && self.unfinished().map(|id| &self.writers[&id]).all(Writer::patches)
     }
 
     pub fn is_half_way(&self, writer: HandleId) -> bool {

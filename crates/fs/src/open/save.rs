@@ -584,6 +584,6 @@ fn writing(state: &mut State, role: Role, is_asked: bool) -> Writing {
         includes_save,
         is_finished,
         fate,
-        only_patches: fate.is_half() && state.progress.only_patches(),
+        only_patches: state.progress.only_patches(),
     }
 }

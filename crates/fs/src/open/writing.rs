@@ -245,8 +245,8 @@ impl FileSystem {
         state.progress.note_extent(handle.id, edit, is_by_opener);
         if source == Source::Mapping {
             state.progress.note_write_back(handle.id);
-        } else if is_first && changed.start == 0 {
-            state.progress.note_start_at_top(handle.id);
+        } else {
+            state.progress.note_place(handle.id, &changed, is_first);
         }
         unsaved.writers.insert(handle.id, handle.editor().filter(|_| !blind));
         state.refused_close.take_if(|_| source != Source::Mapping);

@@ -216,3 +216,23 @@ async fn edits_under_overlapping_locks_are_finished_however_the_last_lock_goes()
         assert!(!is_held(&group, file).await, "{way}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_patch_is_finished_by_another_patch_and_not_by_an_append_on_any_node() {
+    let (group, [a, b, _]) = site().await;
+    for (name, other) in [("near", &a), ("far", &b)] {
+        let file = a.put(name, "0000").await;
+        a.write(a.open_name(name, UPDATE).await, 1, "a").await;
+        a.save_all().await.unwrap();
+        let logger = other.open_name(name, APPEND).await;
+        for _ in 0..2 {
+            other.append(logger, "+").await;
+            other.sync(logger).await.unwrap();
+            assert!(is_held(&group, file).await, "{name}");
+        }
+        let clerk = other.open_name(name, UPDATE).await;
+        other.write(clerk, 2, "b").await;
+        other.sync(clerk).await.unwrap();
+        assert!(!is_held(&group, file).await, "{name}");
+    }
+}

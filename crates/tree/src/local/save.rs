@@ -387,7 +387,7 @@ fn saved(inode: Inode, save: &Save) -> Inode {
         }
         let public = save.public.map(|content| (Body::File(content), save.mtime)).or(hold.public);
         let public_attrs = hold.public_attrs.take().filter(|_| save.public.is_none());
-        Hold { public, public_attrs, ..hold }.after_save(node, save.writing)
+        Hold { public, public_attrs, ..hold }.after_save(node, save)
     });
     let hold =
         if save.held_by.is_some() { hold } else { hold.and_then(|hold| hold.after_sync(save.synced_by?)) };
@@ -415,7 +415,7 @@ fn with_own_changes(mut attrs: Attrs, save: &Save) -> Attrs {
 
 /// The inode that `save` makes of a file that is not shown.
 fn brought_back(ino: Ino, attrs: Attrs, save: &Save) -> Inode {
-    let hold = save.held_by.map(|node| Hold::new(node, ino, true).after_save(node, save.writing));
+    let hold = save.held_by.map(|node| Hold::new(node, ino, true).after_save(node, save));
     Inode { ino, body: Body::File(save.content), mtime: save.mtime, attrs, hold }
 }
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::local::Unseen;
 use crate::shown::face::Face;
 use crate::view::Directory;
-use crate::{Fate, Ino, NO_NODE, Writing};
+use crate::{Fate, Ino, Manner, NO_NODE, Save, Writing};
 
 /// Names a draft within its site.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -134,11 +134,18 @@ impl Hold {
         }
     }
 
-    /// Notes what the latest save says. It speaks only for its own `node`'s programs.
-    pub fn after_save(mut self, node: NodeId, mut writing: Writing) -> Self {
+    /// Notes what the latest save says. It speaks for its own `node`'s programs, and unless it only appends, for those that only patch.
+    pub fn after_save(mut self, node: NodeId, save: &Save) -> Self {
+        let mut writing = save.writing;
+        if self.writing.only_patches && (writing.only_patches || save.manner != Manner::Append) {
+            self.rewriters.clear();
+        }
         self.rewriters.retain(|other| *other != node && self.holders.iter().any(|(by, _)| by == other));
         let joins_rewrite = !self.rewriters.is_empty() && !writing.is_unasked;
-        let is_half = writing.fate.is_half() && !writing.only_patches;
+        let is_half = writing.fate.is_half();
+        if !self.rewriters.is_empty() {
+            writing.only_patches = self.writing.only_patches && !is_half;
+        }
         if !self.rewriters.is_empty()
             && self.writing.fate.is_half()
             && matches!(writing.fate, Fate::Sealed | Fate::Unfinished)
