@@ -1,8 +1,9 @@
-# Through NFS, a reader's sync sends half of another workstation's rewrite to other sites
-Status: open
+# Through NFS, a reader's sync sent half of another user's rewrite to other sites
+Status: fixed
 
 **Found by** an independent test of the mount and Samba.
-**How it showed.** What is left of readers-fsync-publishes-half-a-rewrite. One workstation is half-way through overwriting a drawing. Another user, who has only opened it for reading, syncs it on another workstation. The other site then shows the half under the real name. In the control the reader does not sync.
-**Cause,** by reading. Not traced. Likely crates/fs/src/open/finishing.rs: the server is one process for all clients, and may commit through the writer's own descriptor.
-**Fix.** None has been tried.
-**Test.** `tests/defects/clients/nfs-readers-commit-publishes-half-a-rewrite.sh`, which is expected to fail.
+**How it showed.** One workstation was half-way through overwriting a drawing. Another user synced it, and the other site showed the half.
+**Cause.** One program's opens count together, and the server is one program for all its clients.
+**Fix.** The server writes and commits as the user, so its commit speaks only for that user's writes (`commits_for_others`, `fs/src/nfs.rs`). The rest is made durable, and stays unfinished.
+**Test.** `tests/defects/clients/nfs-readers-commit-publishes-half-a-rewrite.sh`, which failed without the fix.
+**Cost.** None known. All of one user's workstations still count as one program.

@@ -7,6 +7,8 @@ use hawser_model::ACCESS_ACL;
 use hawser_tree::Ino;
 
 use crate::callers::process::Process;
+use crate::open::file::State;
+use crate::open::handles::Handle;
 use crate::{Caller, Errno, FileSystem, Result};
 
 pub(crate) const READ: u16 = 0o4;
@@ -17,6 +19,17 @@ impl FileSystem {
     /// When it makes, moves or removes a name it acts as the user, whom the kernel then judges.
     pub(crate) fn acts_for_workstations(&self, caller: Caller) -> bool {
         caller.uid == 0 && self.0.threads.process_of(caller.thread).is_some_and(Process::is_nfs_server)
+    }
+
+    /// Whether a workstation's commit would finish what only other users are half-way through. The server is one
+    /// process for all of them, but writes and commits as each.
+    pub(crate) fn commits_for_others(&self, syncer: &Handle, user: u32, state: &State) -> bool {
+        if !syncer.process.is_some_and(Process::is_nfs_server) || state.database.is_some() {
+            return false;
+        }
+        let writers = state.unfinished_writers().filter_map(|id| self.0.handles.get(id).ok());
+        let (own, others): (Vec<_>, Vec<_>) = writers.partition(|it| it.writer().uid == user);
+        !others.iter().all(|other| own.iter().any(|own| state.progress.speaks_for(own.id, false, other.id)))
     }
 
     /// Before a file is opened, or a directory read. A handle comes by no path, so the directories above it are checked too.

@@ -325,9 +325,9 @@ impl fuser::Filesystem for Adapter {
         if annex::has(id) {
             return reply.ok();
         }
-        let fs = self.fs.clone();
+        let (fs, user) = (self.fs.clone(), caller(req).uid);
         fs.note_no_write_under_way(ino(id));
-        let work = async move { fs.sync(HandleId(fh.0)).await };
+        let work = async move { fs.sync_as(user, HandleId(fh.0)).await };
         self.run(req, Change, work, reply, done)
     }
 

@@ -41,6 +41,19 @@ impl FileSystem {
         self.sync_in_turn(&handle, &self.turn_to_save(&handle.file).await).await
     }
 
+    /// Like [`Self::sync`], for a `user` who need not be the one that opened the file.
+    pub(crate) async fn sync_as(&self, user: u32, id: HandleId) -> Result<()> {
+        let handle = self.0.handles.get(id)?;
+        let state = handle.file.state.lock().await;
+        let only_secures =
+            !state.abandoned.contains_key(&id) && self.commits_for_others(&handle, user, &state);
+        drop(state);
+        match only_secures {
+            true => self.save_unless_refused(&handle.file, &self.turn_to_save(&handle.file).await).await,
+            false => self.sync(id).await,
+        }
+    }
+
     pub(crate) async fn sync_in_turn(&self, handle: &Handle, turn: &Turn<'_>) -> Result<()> {
         let file = &handle.file;
         self.discard_unlocked_writes(file, turn).await;

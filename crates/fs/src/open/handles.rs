@@ -146,7 +146,7 @@ impl Handle {
         Editor::new(self.process, self.uid)
     }
 
-    pub(super) fn writer(&self) -> Program {
+    pub fn writer(&self) -> Program {
         *self.writer.lock()
     }
 
