@@ -110,7 +110,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K92 | A large return slows local access | Open | No script. [Still misses its target](../docs/performance.md#what-misses-its-target) |
 | K93 | A large patch is offered only when whole | Fixed | `a_large_archive_passes_through_the_primary_in_slices_and_resumes`. A Revit or DWG file of up to 256 MiB is still one slice |
 | K94 | More than the changed ranges cross | Open | No script |
-| K95 | An idle emptier holds back a save | Open | `idle-emptier-holds-back-anothers-save` |
+| K95 | An idle emptier holds back a save | Fixed | `idle-emptier-holds-back-anothers-save` |
 | K96 | A log opened with `O_TRUNC` stays at its site | Open | `log-opened-otherwise-stays-at-its-site`. A fix published half a document, and was undone |
 | K97 | People lose access to files that they may read | Open | No script |
 | K98 | `ESTALE` in a moved directory | Open | No script |

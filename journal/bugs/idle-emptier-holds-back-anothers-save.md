@@ -1,8 +1,10 @@
-# An idle program that has emptied a file holds back another's whole save
-Status: tried and failed
+# An idle program that had emptied a file held back another's whole save
+Status: fixed
 
-**How it showed.** Found by a tester of the fixes. The save stays at its site while that program runs, and a crash makes it a conflict copy.
-**Cause.** The node cannot tell that handle from a job's own output.
-**Fix.** The fix of [idle-writer-undoes-anothers-save](idle-writer-undoes-anothers-save.md) mended this at first, but [published halves](reopened-output-publishes-half-a-file.md).
-**Test.** `tests/defects/saves/idle-emptier-holds-back-anothers-save.sh`, which is expected to fail.
-**Cost.** None.
+**Found by** an independent test of the fixes.
+**How it showed.** The save stayed at its site while that program ran, and a crash made it a conflict copy.
+**Cause.** The node did not tell that handle from a job's own output. Taking none for an output had [published halves](reopened-output-publishes-half-a-file.md).
+**Fix.** A handle cannot be the saver's output if its opener still runs, and is neither the saver nor an ancestor of it (`strangers_to`, `fs/src/open/opening.rs`). Such a handle is not waited for.
+If it writes again, it is a rewriter again.
+**Test.** `tests/defects/saves/idle-emptier-holds-back-anothers-save.sh`, which failed without the fix.
+**Cost.** A look in `/proc` when a file with other writers is emptied. A handle whose opener has ended, or is hidden, is still waited for.

@@ -83,6 +83,8 @@ pub(crate) struct Handle {
     pub(super) has_written: AtomicBool,
     /// Its last edit has emptied the file.
     pub(super) has_just_emptied: AtomicBool,
+    /// The writers that were surely of other jobs when it last emptied the file.
+    pub(super) strangers: Mutex<Vec<HandleId>>,
     /// It has created the file with `O_TRUNC`, and has made no edit since.
     pub has_just_made: AtomicBool,
     /// A descriptor of it has been closed since it last took a lock. If that was the last one, its release is on the way.

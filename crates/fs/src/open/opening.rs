@@ -15,7 +15,7 @@ use crate::locks::lost::Program;
 use crate::nfs::{READ, WRITE};
 use crate::open::file::{OpenFile, State};
 use crate::open::handles::Handle;
-use crate::{Access, Caller, Edit, Errno, FileSystem, Opened, Result};
+use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Opened, Result};
 
 /// How a process came to a file that it opens.
 #[derive(Default)]
@@ -146,10 +146,21 @@ impl FileSystem {
     /// The handles for writing `file` that the caller may have a descriptor of.
     fn writers_inherited_by(&self, caller: Caller, file: Ino) -> Vec<Arc<Handle>> {
         let lineage = lineage(caller.thread);
-        let may_be_ancestor = |opener: Process| lineage.contains(&opener.pid()) || !opener.may_be_running();
+        let may_be_ancestor = |opener| may_be_ancestor(opener, &lineage);
         self.0
             .handles
             .those(|it| it.file.ino == file && it.may_write() && it.process.is_some_and(may_be_ancestor))
+    }
+
+    /// The other writers of the file, as far as they cannot have been handed down to whoever is writing through `handle`.
+    pub(super) fn strangers_to(&self, handle: &Handle, state: &State) -> Vec<HandleId> {
+        let mut others = Vec::from_iter(state.progress.writers().filter(|other| *other != handle.id));
+        let lineage = if others.is_empty() { Vec::new() } else { lineage(handle.writer().id) };
+        let opener = |other: &HandleId| self.0.handles.get(*other).ok()?.process;
+        others.retain(|other| {
+            !lineage.is_empty() && opener(other).is_some_and(|it| !may_be_ancestor(it, &lineage))
+        });
+        others
     }
 
     pub(crate) fn add_handle(
@@ -181,6 +192,7 @@ impl FileSystem {
             run: Mutex::default(),
             has_written: false.into(),
             has_just_emptied: false.into(),
+            strangers: Mutex::default(),
             has_just_made: false.into(),
             habit: Mutex::default(),
             knows_content: (access.read && !unread).into(),
@@ -207,4 +219,9 @@ impl FileSystem {
     pub(crate) fn has_neighbours(&self) -> bool {
         self.0.site.log().group().borrow().nodes.len() > 1
     }
+}
+
+/// One that has ended has left its children to another parent.
+fn may_be_ancestor(opener: Process, lineage: &[u32]) -> bool {
+    lineage.contains(&opener.pid()) || !opener.may_be_running()
 }

@@ -89,6 +89,8 @@ struct Writer {
     saves_by_closing: bool,
     /// The handle that has emptied the file since this one's last write.
     wiped_out_by: Option<HandleId>,
+    /// What it had done when a save left nothing of that. If it writes again, it has gone on with it.
+    undone: Change,
     from_top: FromTop,
     /// Its last write was a page of a mapping, which may be any handle's.
     wrote_back: bool,
@@ -128,6 +130,7 @@ impl Writer {
             overwritten_to,
             saves_by_closing,
             wiped_out_by,
+            undone: Change::Nothing,
             from_top: FromTop::No,
             wrote_back: false,
             word: Word::Saved,
@@ -169,6 +172,7 @@ impl Progress {
     pub fn note(&mut self, writer: HandleId, change: Change, is_by_opener: bool) {
         let now = Instant::now();
         let writer = self.writers.entry(writer).or_insert(Writer::new(now));
+        let change = change.max(std::mem::take(&mut writer.undone));
         (writer.change, writer.wiped_out_by) = (change.max(writer.change), None);
         (writer.word, writer.wrote_back) = (Word::HalfWay, false);
         writer.closing = match writer.closing {
@@ -191,6 +195,10 @@ impl Progress {
         } else if is_first && changed.start == 0 || *from_top == FromTop::Record(changed.start) {
             *from_top = FromTop::Onwards;
         }
+    }
+
+    pub fn writers(&self) -> impl Iterator<Item = HandleId> {
+        self.writers.keys().copied()
     }
 
     /// The writers that may have left half of something. An append is whole by itself.
@@ -369,19 +377,31 @@ impl Progress {
         self.writers.iter().map(|(id, writer)| (*id, writer.closing)).filter(|it| is_due(it.1)).collect()
     }
 
-    /// `writer` has let go of what it has saved. Forgets and returns those whose writes it has left nothing of.
-    pub fn note_finished(&mut self, writer: HandleId) -> Vec<HandleId> {
+    /// `writer` has let go of what it has saved. Returns those whose writes it has left nothing of, who need not be waited for.
+    /// One that has emptied the file itself is among them only if it `is_stranger`, and so not the same job's output.
+    pub fn note_finished(
+        &mut self,
+        writer: HandleId,
+        is_stranger: impl Fn(HandleId) -> bool,
+    ) -> Vec<HandleId> {
         self.includes_save |= self.has_changed(writer);
-        // One that has emptied the file itself is not idle. It may be the output that `>/dev/stderr` has opened again.
-        let is_idle = |other: &Writer| other.wiped_out_by == Some(writer) && !other.began_afresh;
-        self.writers.extract_if(|_, other| is_idle(other)).map(|(id, _)| id).collect()
+        let mut idle = Vec::new();
+        self.writers.retain(|id, other| {
+            let is_idle = other.wiped_out_by == Some(writer) && (!other.began_afresh || is_stranger(*id));
+            if is_idle {
+                idle.push(*id);
+                other.undone = other.undone.max(std::mem::take(&mut other.change));
+            }
+            !is_idle || other.began_afresh
+        });
+        idle
     }
 
     /// Returns whether it had written.
     pub fn forget(&mut self, writer: HandleId) -> bool {
         let had_written = self.writers.remove(&writer).is_some();
-        if self.writers.is_empty() {
-            *self = Self::new();
+        if self.writers.values().all(|writer| writer.undone != Change::Nothing) {
+            *self = Self { writers: std::mem::take(&mut self.writers), ..Self::new() };
         }
         had_written
     }

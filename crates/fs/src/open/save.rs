@@ -502,7 +502,9 @@ impl FileSystem {
         if !is_broken_off && state.holders.contains(&handle.id) && state.database.is_none() {
             // An empty file that no close has saved is only the beginning of another descriptor's output.
             let is_whole = state.base().size > 0 || !state.progress.told.is_unasked;
-            let wiped_out = if is_whole { state.progress.note_finished(handle.id) } else { Vec::new() };
+            let is_stranger = |other| handle.strangers.lock().contains(&other);
+            let wiped_out =
+                if is_whole { state.progress.note_finished(handle.id, is_stranger) } else { Vec::new() };
             state.holders.retain(|holder| !wiped_out.contains(holder));
         }
         let ino = state.item.ino;

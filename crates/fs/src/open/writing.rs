@@ -251,6 +251,7 @@ impl FileSystem {
         unsaved.writers.insert(handle.id, handle.editor().filter(|_| !blind));
         state.refused_close.take_if(|_| source != Source::Mapping);
         if empties {
+            *handle.strangers.lock() = self.strangers_to(handle, state);
             state.progress.note_fresh_start(handle.id);
         }
         match edit {
