@@ -34,7 +34,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K16 | `node remove` overlooks history after a full disk | Fixed | `removal-after-full-disk-drops-history` |
 | K17 | `site retire` drops a version that the site had only fetched | Open | No script |
 | K18 | A contradicted node drops what only it had | Open | No script |
-| K19 | A mapped page undoes another node's bytes | Open | No script |
+| K19 | A mapped page undoes another node's bytes | Open | Only for a store of zeros, which has no script. `large-mapping-undoes-another-nodes-save` is fixed |
 | K20 | Five ways in which a stale editor leaves no copy | Open | No script |
 | K21 | A rejoining site loses its changes of modes and members | Fixed | `such_a_site_changes_modes_and_owners_again_and_leaves_the_fleets_changes`, `such_a_site_changes_the_members_again_if_it_has_the_authority`. In the simulator only, and members only at a site with the authority |
 | K22 | `ß` is `ss` in an older fleet | Open | No script |

@@ -194,13 +194,17 @@ impl Refresh {
         drop(state);
         for _ in 0..TRIES_TO_REFRESH {
             match self.attempt().await.map_err(|error| error.kind()) {
-                Ok(true) => return,
+                Ok(true) => return self.file.state.lock().await.pages.note_refreshed(),
                 Ok(false) | Err(io::ErrorKind::WouldBlock) => {}
                 Err(io::ErrorKind::TimedOut) => break,
                 // The node's user is barred from the root, and its gate is not root. The answers that are waiting then bring the size.
                 Err(_) => {
                     if self.file.has_pages.load(Relaxed) {
-                        tokio::spawn(self.drop_pages());
+                        let (dropped, file) = (self.drop_pages(), self.file.clone());
+                        tokio::spawn(async move {
+                            dropped.await;
+                            file.state.lock().await.pages.note_refreshed()
+                        });
                     }
                     return;
                 }

@@ -330,8 +330,8 @@ impl State {
                 {
                     return self.observe(site, &latest);
                 }
-                self.pages.outdate();
-                self._pin = pin;
+                let replaced = (self.base(), std::mem::replace(&mut self._pin, pin));
+                self.pages.supersede(replaced);
             }
             self.has_other_access |= !item.attrs.same_access(&self.item.attrs);
             // This node's own rewrite has lost its name if the site has set it aside.

@@ -83,9 +83,18 @@ impl FileSystem {
         was: &[Option<u8>],
     ) -> bool {
         let (Edit::Write { offset, data }, base) = (edit, state.base()) else { return false };
-        if was.iter().all(Option::is_none) || state.database.is_some() || *offset >= base.size {
+        let superseded = state.pages.superseded.as_ref().map(|it| it.0).filter(|_| was.contains(&None));
+        if was.iter().all(Option::is_none) && superseded.is_none()
+            || state.database.is_some()
+            || *offset >= base.size
+        {
             return false;
         }
+        // A page that has no twin was read from the version before.
+        let earlier = match superseded.filter(|it| *offset < it.size) {
+            Some(it) => self.0.site.read(it, *offset, data.len().min((it.size - offset) as usize)).await.ok(),
+            None => Some(Bytes::new()),
+        };
         let len = data.len().min((base.size - offset) as usize);
         let is = match &state.unsaved {
             Some(unsaved) => {
@@ -94,11 +103,12 @@ impl FileSystem {
             None => self.0.site.read(base, *offset, len).await.ok(),
         };
         // What cannot be read may be anything.
-        let Some(is) = is else { return true };
+        let (Some(is), Some(earlier)) = (is, earlier) else { return true };
+        let was = |at: usize| was[at].or(superseded.map(|_| earlier.get(at).copied().unwrap_or(0)));
         // Bytes that this node's own calls have written since are left out of the write-back.
         let trusted = state.pages.trusted(*offset..offset + is.len() as u64);
         let mut places = trusted.into_iter().flatten().map(|at| (at - offset) as usize);
-        places.any(|at| was[at].is_some_and(|was| was != is[at]) && is[at] != data[at])
+        places.any(|at| was(at).is_some_and(|was| was != is[at]) && is[at] != data[at])
     }
 
     /// Whether the stage would change a byte that has been saved since it was staged.

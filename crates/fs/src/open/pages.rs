@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use hawser_model::Time;
+use hawser_model::{Content, Time};
+use hawser_site::SitePin;
 
 use crate::open::page_copies::TwinsOf;
 
@@ -25,6 +26,10 @@ pub(crate) struct PageCache {
     /// The modification time by which the refresh that is under way knows its own answer.
     pub stamp: Time,
     pub twins: TwinsOf,
+    /// The kernel has been given pages.
+    is_used: bool,
+    /// The oldest version that its pages may be from, if another node has saved over that.
+    pub superseded: Option<(Content, SitePin)>,
     /// It has read pages since the last write that went past them.
     was_read: bool,
     /// Bytes that were written past the cache, and that the kernel has not read since.
@@ -45,6 +50,8 @@ impl PageCache {
             ends_at,
             stamp,
             twins: TwinsOf::new(),
+            is_used: ends_at.is_some(),
+            superseded: None,
             was_read: ends_at.is_some(),
             bypassed,
         }
@@ -60,6 +67,19 @@ impl PageCache {
         self.needs_refresh = true;
     }
 
+    /// Like [`Self::outdate`], for a save that has replaced `version`.
+    pub fn supersede(&mut self, version: (Content, SitePin)) {
+        self.outdate();
+        if self.is_used {
+            self.superseded.get_or_insert(version);
+        }
+    }
+
+    /// The kernel has written back and dropped all that it had when a refresh began.
+    pub fn note_refreshed(&mut self) {
+        self.superseded.take_if(|_| !self.needs_refresh);
+    }
+
     /// A write has gone past the cache.
     pub fn bypass(&mut self, range: Range<u64>) {
         self.changes += 1;
@@ -71,7 +91,7 @@ impl PageCache {
 
     /// The kernel is reading `range` into its cache, from a file of `size`.
     pub fn read(&mut self, range: &Range<u64>, size: u64) {
-        self.was_read = true;
+        (self.is_used, self.was_read) = (true, true);
         if range.end > size {
             self.ends_at = Some(self.ends_at.map_or(size, |end| end.min(size)));
         }
