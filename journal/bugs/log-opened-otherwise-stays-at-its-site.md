@@ -12,3 +12,6 @@ Status: tried and failed
 **Test.** The script of this name.
 
 **Why it was undone.** A document that is written through `O_TRUNC | O_APPEND` for over 20 s cannot be told from a log. Other sites saw half of it under its name, against P10 and P52, which is worse than a log that is late.
+
+**Fixed in part.** A new file that gets `O_APPEND` before its first write is a log, since it replaces nothing (`note_first_append`, tested in `crates/fs/tests/fs/finishing.rs`).
+For a file that had bytes, P51 and P52 ask opposite things of the same calls.

@@ -183,6 +183,13 @@ impl Progress {
         self.kept_since.get_or_insert(now);
     }
 
+    /// `writer` has appended the file's first bytes. If it had only created that, it keeps a log, whenever it got `O_APPEND`.
+    pub fn note_first_append(&mut self, writer: HandleId) {
+        if let Some(writer) = self.writers.get_mut(&writer).filter(|it| it.change == Change::Grown) {
+            writer.change = Change::Appended;
+        }
+    }
+
     pub fn note_write_back(&mut self, writer: HandleId) {
         self.writers.entry(writer).and_modify(|writer| writer.wrote_back = true);
     }

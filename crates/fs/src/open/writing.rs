@@ -242,6 +242,9 @@ impl FileSystem {
         let blind = !handle.knows_content.load(Ordering::Relaxed) && !handle.access.truncate;
         let is_by_opener = source != Source::Mapping && handle.writer().id == handle.opener().id;
         state.progress.note(handle.id, change, is_by_opener);
+        if appends && changed.start == 0 {
+            state.progress.note_first_append(handle.id);
+        }
         state.progress.note_extent(handle.id, edit, is_by_opener);
         if source == Source::Mapping {
             state.progress.note_write_back(handle.id);

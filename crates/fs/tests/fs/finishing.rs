@@ -1,5 +1,7 @@
 //! Only its own writer finishes a file, and a name neither moves nor goes without the writes that are staged for it.
 
+use std::time::{Duration, Instant};
+
 use hawser_fs::{Edit, HandleId, LockRequest, UNFINISHED_XATTR};
 use hawser_replica::Command;
 use hawser_site::testing::Group;
@@ -235,4 +237,12 @@ async fn a_patch_is_finished_by_another_patch_and_not_by_an_append_on_any_node()
         other.sync(clerk).await.unwrap();
         assert!(!is_held(&group, file).await, "{name}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_file_that_is_only_appended_to_is_a_log_however_it_was_opened() {
+    let (group, [node]) = site().await;
+    node.append(create(&node, "log").await, "line").await;
+    node.autosave_as_of(Instant::now() + Duration::from_secs(30)).await;
+    assert!(!is_held(&group, node.stat("log").await.ino).await);
 }
