@@ -28,7 +28,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K10 | A lone node has one copy of unsent bytes | Open | No script |
 | K11 | A retired site confirms saves, and its rescue is partial | Open | No script |
 | K12 | Refused writes to a database stay in memory only | Open | No script |
-| K13 | `sync` may save nothing | Open | No script |
+| K13 | `sync` may save nothing | Open | `syncfs-saves-nothing` |
 | K14 | A save by a duplicate, then an emptying and a kill | Does not show | One run, with five kinds of second open and a kill 4 s later. That open was never closed |
 | K15 | An unannounced old disk, with `trust-disks on` | Open | Detecting every such disk is impossible. [The loss is not forced](#the-arguments-that-no-fix-is-possible) |
 | K16 | `node remove` overlooks history after a full disk | Fixed | `removal-after-full-disk-drops-history` |
