@@ -2,25 +2,22 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (15)
+## Tried, and still open (12)
 
-- [appender-publishes-half-an-update](appender-publishes-half-an-update.md): So does appending to it on another node
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [first-save-through-duplicate-loses-its-name](first-save-through-duplicate-loses-its-name.md): After a crash, a program's first save through a duplicate is a copy, and the older version has the name
-- [full-disk-refuses-a-logs-rotation](full-disk-refuses-a-logs-rotation.md): On a full disk, rotating an open log failed
 - [hidden-append-by-flag-is-misplaced](hidden-append-by-flag-is-misplaced.md): A node that cannot look at a program puts its appends by `RWF_APPEND` in conflict copies
-- [idle-emptier-holds-back-anothers-save](idle-emptier-holds-back-anothers-save.md): An idle program that has emptied a file holds back another's whole save
 - [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md): A writer cannot be killed while a living program's mapping of its file waits for a silent node
 - [log-opened-otherwise-stays-at-its-site](log-opened-otherwise-stays-at-its-site.md): A log that was opened with O_TRUNC, or got O_APPEND later, stayed at its site
 - [open-appender-repeats-its-lines](open-appender-repeats-its-lines.md): A program that keeps a log open can leave its lines in both sides of a conflict
-- [patcher-publishes-half-a-rewrite](patcher-publishes-half-a-rewrite.md): Patching and syncing a file that another program is overwriting in place sends the half to other sites
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that is paused shows an old version
 - [programs-directory-lock-holds-on-one-node](programs-directory-lock-holds-on-one-node.md): Two nodes can hold the lock on a directory that no shell has opened
 - [restored-site-repeats-renamed-file](restored-site-repeats-renamed-file.md): A restored site repeats a new file that has since been renamed
+- [syncfs-saves-nothing](syncfs-saves-nothing.md): `sync` and `syncfs` succeed, and save nothing
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (56)
+## Open, and not reached (53)
 
 - [absent-vessels-edit-hides-offices-moves](absent-vessels-edit-hides-offices-moves.md): A vessel that leaves before its bytes have arrived hides the offices' moves and deletes of those files
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
@@ -41,8 +38,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
 - [missing-fork-leaves-no-version](missing-fork-leaves-no-version.md): If a vessel settles a conflict and is lost before its bytes arrive, no version of the file is shown
 - [moving-forgotten-copy-moves-the-drawing](moving-forgotten-copy-moves-the-drawing.md): If a restored site renames a conflict copy that the fleet has forgotten, the original moves
-- [nfs-listing-of-busy-folder-fails](nfs-listing-of-busy-folder-fails.md): Through NFS, listing a folder fails if a file in it is deleted meanwhile
-- [nfs-readers-commit-publishes-half-a-rewrite](nfs-readers-commit-publishes-half-a-rewrite.md): Through NFS, a reader's sync sends half of another workstation's rewrite to other sites
 - [nfs-save-blocks-restore](nfs-save-blocks-restore.md): A file that a workstation has saved through NFS cannot be restored while Ganesha keeps it open
 - [nfs-saves-count-as-roots](nfs-saves-count-as-roots.md): Saves through NFS count as root's, so `restore --by USER` undoes nothing and succeeds
 - [old-conflict-copy-jumps-into-the-name](old-conflict-copy-jumps-into-the-name.md): An old conflict copy can show under the file's name while a newer version is on its way
@@ -59,7 +54,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-passes-over-short-lived-file](restore-passes-over-short-lived-file.md): A file that lived for under 2 s is not in the history, and `restore` brings back the one before it
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
 - [samba-does-not-find-other-unicode-form](samba-does-not-find-other-unicode-form.md): A search through Samba misses a name in another Unicode form
-- [samba-save-is-refused-only-at-close](samba-save-is-refused-only-at-close.md): If a site's other nodes are full, Samba refuses a save only at its close, which Windows programs never hear of
 - [same-mode-again-splits-groups-folder](same-mode-again-splits-groups-folder.md): Giving a group's merged folder the mode that it has already splits it in two
 - [save-under-absent-vessels-version-never-commits](save-under-absent-vessels-version-never-commits.md): A save stays tentative, and `wait` hangs, while only an absent vessel has the bytes of the next version
 - [saves-to-open-log-never-reach-history](saves-to-open-log-never-reach-history.md): Lines saved to a file that a job holds open never reach the history, so a delete loses them
@@ -79,7 +73,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (662)
+## Fixed (671)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -90,6 +84,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [append-gives-half-a-rewrite-the-name](append-gives-half-a-rewrite-the-name.md): Another node's append gave half a rewrite the name
 - [append-hides-unseen-version](append-hides-unseen-version.md): An append hid that a program had not seen another site's version
 - [append-takes-name-from-rewritten-file](append-takes-name-from-rewritten-file.md): An append put a corrected file aside
+- [appender-publishes-half-an-update](appender-publishes-half-an-update.md): Appending to a file that another node was updating sent the half to other sites
 - [appends-overwritten](appends-overwritten.md): Appends through `RWF_APPEND` overwrote each other across nodes
 - [appends-torn](appends-torn.md): One long append was cut in two by another node's
 - [archived-database-blocks-its-successor](archived-database-blocks-its-successor.md): An archived database blocks its successor
@@ -232,9 +227,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [former-owner-opens-new-owners-file](former-owner-opens-new-owners-file.md): A former owner opened up what the new owner had saved
 - [former-primary-cannot-be-revoked](former-primary-cannot-be-revoked.md): The keys of a site that had held the fleet's authority could not be revoked
 - [free-directory-lock-is-refused](free-directory-lock-is-refused.md): `flock -n` can be refused a free directory
+- [fsync-waits-only-for-anothers-release](fsync-waits-only-for-anothers-release.md): An `fsync` waited half a second for a handle that its own program still had mapped
 - [full-disk-during-flush-stalls-node](full-disk-during-flush-stalls-node.md): A node applied nothing after its metadata store had met a full disk in a flush
 - [full-disk-fails-a-reader](full-disk-fails-a-reader.md): A reader got the error of another program's mapping
 - [full-disk-loses-wal-commits](full-disk-loses-wal-commits.md): A reader on a full disk undid a database's commits
+- [full-disk-refuses-a-logs-rotation](full-disk-refuses-a-logs-rotation.md): On a full disk, rotating an open log failed
 - [full-primary-stops-all-sharing](full-primary-stops-all-sharing.md): A full disk at the primary stopped the other sites from sharing
 - [git-broken-by-conflict-copy](git-broken-by-conflict-copy.md): A conflict copy of a branch broke git at every site
 - [glance-passes-for-reading](glance-passes-for-reading.md): An editor that has read one byte of another site's version saves over it with no copy
@@ -252,6 +249,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [hung-disk-keeps-its-locks](hung-disk-keeps-its-locks.md): A node whose disk hung kept its locks for ever
 - [idle-call-renames-held-back-file](idle-call-renames-held-back-file.md): A call that changed nothing renamed a file
 - [idle-connection-writes-into-anothers-database](idle-connection-writes-into-anothers-database.md): An idle connection writes into another site's version of a database
+- [idle-emptier-holds-back-anothers-save](idle-emptier-holds-back-anothers-save.md): An idle program that had emptied a file held back another's whole save
 - [idle-writer-undoes-anothers-save](idle-writer-undoes-anothers-save.md): A program that had written to a file and sat idle kept another's whole save from other sites, and a restart undid it
 - [import-again-undoes-database-commits](import-again-undoes-database-commits.md): Repeating an import brought an old log back beside a live database
 - [import-brings-log-of-another-database](import-brings-log-of-another-database.md): An import brought a log beside a database that was not its own
@@ -300,6 +298,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [large-files-deadlock-for-room](large-files-deadlock-for-room.md): Two large files each took half of the room, and all incoming work stopped
 - [large-forks-stall-large-attributes](large-forks-stall-large-attributes.md): One user's copies of a file with large attributes stalled saves of other files with large attributes
 - [large-forks-stall-site](large-forks-stall-site.md): One user's copies of a file with large attributes stalled everybody's saves
+- [large-mapping-undoes-another-nodes-save](large-mapping-undoes-another-nodes-save.md): A large mapping undid what another node had saved in the same page
 - [large-store-keeps-dead-blobs](large-store-keeps-dead-blobs.md): At 40 TB, a round of reclaiming would leave a fifth of the dead blobs
 - [last-contact-is-early-after-restart](last-contact-is-early-after-restart.md): The last contact was minutes early after a restart
 - [last-disk-out-of-order-succeeds](last-disk-out-of-order-succeeds.md): Disks applied as 1, 3, 2 ended in success without the file
@@ -376,7 +375,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [newcomer-votes-before-it-has-the-bytes](newcomer-votes-before-it-has-the-bytes.md): A new node voted before it had the files
 - [next-editor-replaces-edit-in-backup](next-editor-replaces-edit-in-backup.md): Another site's edit follows a slow editor's backup, and the next editor replaces it there
 - [next-rewrite-undoes-save-whose-duplicate-is-open](next-rewrite-undoes-save-whose-duplicate-is-open.md): A rewrite that was broken off undid the save before it, if a duplicate of that one's descriptor was still open
+- [nfs-listing-of-busy-folder-fails](nfs-listing-of-busy-folder-fails.md): Through NFS, listing a folder failed if a file in it was deleted meanwhile
 - [nfs-listing-skips-and-repeats-names](nfs-listing-skips-and-repeats-names.md): Through NFS, the listing of a busy folder left names out and repeated others
+- [nfs-readers-commit-publishes-half-a-rewrite](nfs-readers-commit-publishes-half-a-rewrite.md): Through NFS, a reader's sync sent half of another user's rewrite to other sites
 - [node-behind-claims-no-majority](node-behind-claims-no-majority.md): A node that was behind claimed to have no majority
 - [node-cut-from-leader-alone-hangs](node-cut-from-leader-alone-hangs.md): A node that reached a majority, but not its leader, hung
 - [node-remove-drops-only-copies](node-remove-drops-only-copies.md): `hawser node remove` dropped the only copies of a file
@@ -437,6 +438,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [parted-twin-leaves-its-directory-for-good](parted-twin-leaves-its-directory-for-good.md): A merged file that is written in a private directory leaves its own for good
 - [patch-overwrites-own-conflict-copy](patch-overwrites-own-conflict-copy.md): A patch wiped out its own program's conflict copy
 - [patched-header-publishes-half-a-save](patched-header-publishes-half-a-save.md): Half a save was published if its program had closed a duplicate while the file was still empty
+- [patcher-publishes-half-a-rewrite](patcher-publishes-half-a-rewrite.md): Patching and syncing a file that another program was overwriting in place sent the half to other sites
 - [pause-in-a-save-sends-edit-to-backup](pause-in-a-save-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the node was paused
 - [pause-removes-exclusive-lock-file](pause-removes-exclusive-lock-file.md): An `O_EXCL` lock file vanished with its paused node, and came back
 - [pause-unprotects-running-program](pause-unprotects-running-program.md): After a pause of its node a running program can be overwritten
@@ -610,6 +612,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [samba-preview-defeats-attribute-handle](samba-preview-defeats-attribute-handle.md): After a preview, a pending delete behind a handle for attributes removed the newer version
 - [samba-reconnect-forgets-stale-editor](samba-reconnect-forgets-stale-editor.md): An editor behind Samba replaced a version that it never saw, if its connection had ended meanwhile
 - [samba-rename-forgets-open-file](samba-rename-forgets-open-file.md): A rename through Samba made the node forget that a client had the file open
+- [samba-save-is-refused-only-at-close](samba-save-is-refused-only-at-close.md): If a site's other nodes were full, Samba refused a save only at its close, which Windows programs never hear of
 - [samba-second-open-hides-conflict](samba-second-open-hides-conflict.md): Through Samba, a second open hid that the client had not seen a version
 - [samba-stream-saved-through-old-handle-is-dropped](samba-stream-saved-through-old-handle-is-dropped.md): A stream that is saved after a new version has arrived is dropped
 - [samba-tree-connect-forgets-open-files](samba-tree-connect-forgets-open-files.md): A second connection to the share made the node forget what a client had open
