@@ -16,12 +16,18 @@ must dd if=/dev/urandom of="$B/fill" bs=1M count=30 conv=fsync
 program editor
 must does editor "file = os.open('$B/next', os.O_WRONLY | os.O_CREAT); os.write(file, b'header')"
 control || must does editor "os.close(file); file = os.open('$B/next', os.O_WRONLY)"
-must does editor "os.pwrite(file, os.urandom(20000000), 6)"
-# Room comes back a moment after a refusal.
-for size in 2M 2M 2M 256K; do
-    sleep 1
-    for n in $(seq 60); do dd if=/dev/urandom of="$B/fill-$size-$n" bs=$size count=1 iflag=fullblock conv=fsync 2>/dev/null || break; done
-done
-does editor "os.unlink('$B/hull'); os.rename('$B/next', '$B/hull')" || holds "the rename is refused"
-does editor "os.close(file)" && [ "$(wc -c <"$B/hull")" = 20000006 ] && holds "room came back, and the drawing is whole"
-shows "the rename succeeded, and the drawing has $(wc -c <"$B/hull") of 20000006 bytes"
+# The gap of one byte has the node finish storing what it stores ahead.
+must does editor "os.pwrite(file, os.urandom(16499999), 6); os.pwrite(file, os.urandom(3500000), 16500006)"
+# Unlike files in the tree, this leaves nothing that reclaiming could give back.
+DISK=$HAWSER_LAB/nodes/bergen-1/disk
+fill() { rm -f "$DISK/filler"; fallocate -l $(($(df --output=avail -k "$DISK" | tail -n 1) - 3000))K "$DISK/filler"; }
+must within 20 fill
+must does editor "os.unlink('$B/hull')
+try: os.rename('$B/next', '$B/hull'); refusal = None
+except OSError as error: refusal = error.errno"
+does editor "assert refusal" || {
+    does editor "os.close(file)" && [ "$(wc -c <"$B/hull")" = 20000006 ] && untried "the disk was not full"
+    shows "the rename succeeded, and the drawing has $(wc -c <"$B/hull") of 20000006 bytes"
+}
+does editor "import errno; assert refusal == errno.ENOSPC, refusal" || shows "the rename is refused, but not for lack of room"
+holds "the rename is refused"
