@@ -1,8 +1,10 @@
-# A file from `mktemp` that is renamed over another before its close shows empty at other sites, and stays so after a crash
-Status: open
+# A file from `mktemp` that was renamed over another before its close showed empty at other sites, and stayed so after a crash
+Status: fixed
 
 **Found by** an independent test of the mount and Samba.
-**How it showed.** What is left of rename-before-close-empties-the-file. The temporary file is made by `mktemp`, which closes it. A program then opens it, writes it, patches its header, and renames it over a drawing before it closes. The other site shows an empty drawing. The node is killed, and the empty one has the name at both sites. In the control the program creates the temporary file itself.
-**Cause,** by reading. crates/fs/src/names/staged.rs saves the bytes as held. The hold's public version is the empty temporary file, and the rename carries that to the name.
-**Fix.** None has been tried.
-**Test.** `tests/defects/clients/rename-of-reopened-temporary-empties-the-file.sh`, which is expected to fail.
+**How it showed.** A program opened the temporary file again, wrote it, and renamed it over a drawing. The other site read an empty drawing.
+**Cause.** The temporary file's last whole version was the empty one, and the rename carried that to the name.
+**Fix.** Such a file takes over the last whole version of the one that it replaces, also in an exchange (`inode_for_reuse` and `put`, `tree/src/local/edit.rs`).
+Before an empty file replaces another, the other nodes are asked to save what they have staged for it.
+**Test.** `tests/defects/clients/rename-of-reopened-temporary-empties-the-file.sh`, which failed without the fix, and `crates/fs/tests/fs/finishing.rs`.
+**Cost.** Renaming an empty file over another takes one more round, or up to 5 s beside a silent node.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
+use hawser_model::{Body, Content};
 use hawser_site::{Role, Site};
 use hawser_tree::{At, Ino, is_lock_name};
 
@@ -110,6 +111,12 @@ impl FileSystem {
 
         let Some(ask) = self.0.ask_neighbours.get() else { return Ok(()) };
         let (began, writers) = (Instant::now(), || site.view().tree().writers_elsewhere(ino, site.node()));
+        // The site does not know who has opened an empty file again.
+        let is_empty = self.item_at(from).is_some_and(|it| it.body == Body::File(Content::EMPTY));
+        if is_empty && writers().is_empty() && self.needs_all_bytes(ino, from, to).await {
+            ask(ToSave::File(ino)).await;
+            site.fresh().await;
+        }
         while !writers().is_empty() {
             let have_saved = ask(ToSave::File(ino)).await;
             let is_only_created = site.fresh().await.tree().is_only_created(ino);

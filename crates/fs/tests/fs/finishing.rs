@@ -246,3 +246,21 @@ async fn a_new_file_that_is_only_appended_to_is_a_log_however_it_was_opened() {
     node.autosave_as_of(Instant::now() + Duration::from_secs(30)).await;
     assert!(!is_held(&group, node.stat("log").await.ino).await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_empty_beginning_of_a_temporary_file_never_takes_a_name() {
+    let (group, [a, b, _]) = site().await;
+    for way in ["replaces", "exchanges"] {
+        let temporary = format!("{way}.tmp");
+        a.put(way, "old").await;
+        a.put(&temporary, "").await;
+        let writer = a.open_name(&temporary, REWRITE).await;
+        a.write(writer, 0, "...").await;
+        a.write(writer, 0, "new").await;
+        let mode = if way == "exchanges" { RenameMode::Exchange } else { RenameMode::Replace };
+        rename(&a, &temporary, way, mode).await;
+        assert_eq!(b.get(way).await, "new");
+        give_up(&group, 0).await;
+        assert_eq!(b.get(way).await, "old", "{way}");
+    }
+}

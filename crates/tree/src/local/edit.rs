@@ -226,6 +226,12 @@ impl<'t, 'a> Edit<'t, 'a> {
     /// A thing's inode, as it may go on in `directory` as a version of another object.
     pub fn inode_for_reuse(&mut self, slots: &[SlotRef], directory: ObjectId) -> Inode {
         let mut inode = self.inode(slots);
+        // What `mktemp` has saved is no version of that object.
+        if let Some(hold) = inode.hold.as_mut().filter(|hold| hold.shows_empty_file())
+            && inode.body.bytes_apart().is_some()
+        {
+            (hold.public, hold.public_attrs) = (None, None);
+        }
         for slot in slots {
             let (seen, view) = (self.face(*slot).seen, self.tree.view());
             if let Some(found) = view.object(seen.object).and_then(|object| view.find(&object, seen)) {
@@ -290,6 +296,16 @@ impl<'t, 'a> Edit<'t, 'a> {
             }
             if let Some(hold) = hold.as_mut().filter(|_| publishes_nothing) {
                 hold.public = was_public;
+            }
+            // If a save by replacement is broken off, the name goes back to the one before it, which the log may lack.
+            if let Some(hold) =
+                hold.as_mut().filter(|hold| hold.public.is_none() && hold.writing.fate.is_half())
+                && !in_place
+                && self.recalled.is_empty()
+                && let Some(last) = self.slot(*slot).public()
+                && self.slot(*slot).shown_before().is_none_or(|before| before.body != last.body)
+            {
+                (hold.public, hold.public_attrs) = (Some((last.body, last.mtime)), Some(last.attrs));
             }
             *self.face(*slot) =
                 Face { body, mtime, attrs, author: self.by, saved_at: DRAFT, apart: false, ..face };

@@ -7,7 +7,7 @@ use hawser_rules::{ends_like_a_backup, is_backup_of};
 use super::draft::REFILL_MS;
 use super::edit::{Edit, Inode, SlotRef, Source};
 use crate::Ino;
-use crate::local::sketch::{Before, Slot, Vacancy};
+use crate::local::sketch::{Before, Hold, Slot, Vacancy};
 use crate::shown::face::Face;
 use crate::shown::record::Maker;
 use crate::view::{Directory, Thing};
@@ -54,10 +54,14 @@ impl Edit<'_, '_> {
         self.slots_of(file).iter().all(|slot| {
             let is_open = just_closed || self.slot(*slot).hold.is_some();
             let (own, now) = ((self.face(*slot).ino, self.by.uid), self.tree.header.clock_ms);
-            self.record(*slot)
-                .makers
-                .iter()
-                .any(|it| (it.ino, it.uid) == own && (is_open || now < it.new_until_ms))
+            // A file such as `mktemp` leaves is new when it gets its first bytes, whoever made it and however long ago.
+            let is_being_filled = |hold: &Hold| hold.shows_empty_file() && hold.writing.fate.is_half();
+            self.slot(*slot).hold.as_ref().is_some_and(is_being_filled)
+                || self
+                    .record(*slot)
+                    .makers
+                    .iter()
+                    .any(|it| (it.ino, it.uid) == own && (is_open || now < it.new_until_ms))
         })
     }
 

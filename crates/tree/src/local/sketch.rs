@@ -166,6 +166,11 @@ impl Hold {
         Some(self).filter(|hold| !hold.holders.is_empty() && hold.writing.fate.is_half())
     }
 
+    /// Whether all that other sites may see of it is a file with no bytes.
+    pub fn shows_empty_file(&self) -> bool {
+        self.public.as_ref().is_some_and(|(body, _)| body.bytes_apart().is_none())
+    }
+
     /// See [`LastClose::Overwritten`].
     pub fn overwritten_close(&self) -> Option<&Unseen> {
         if let LastClose::Overwritten(closed) = &self.last_close { Some(closed) } else { None }
