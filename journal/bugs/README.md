@@ -17,7 +17,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (53)
+## Open, and not reached (52)
 
 - [absent-vessels-edit-hides-offices-moves](absent-vessels-edit-hides-offices-moves.md): A vessel that leaves before its bytes have arrived hides the offices' moves and deletes of those files
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
