@@ -32,7 +32,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [fetch-passes-over-old-revision](fetch-passes-over-old-revision.md): `fetch` of an old revision succeeds without fetching the new one
 - [git-gc-takes-vessels-own-commits](git-gc-takes-vessels-own-commits.md): After `git gc` ashore, a vessel's repository has no commits until the pack has arrived
 - [large-photograph-takes-twice-the-memory](large-photograph-takes-twice-the-memory.md): Making the patch for one large picture can take 400 MB
-- [locked-version-becomes-tentative-again](locked-version-becomes-tentative-again.md): A committed version can be called tentative again
 - [lossy-link-is-closed-for-too-many-gaps](lossy-link-is-closed-for-too-many-gaps.md): A fast link that loses a fifth of its packets is closed again and again
 - [mapping-undoes-time-that-was-set](mapping-undoes-time-that-was-set.md): A time that is set while a file is mapped for writing is lost
 - [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
@@ -319,6 +318,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [local-move-breaks-getcwd](local-move-breaks-getcwd.md): `getcwd` can fail after a move on the program's own node
 - [lock-file-holder-saves-after-losing-lock](lock-file-holder-saves-after-losing-lock.md): A program that had lost its lock went on saving other files
 - [lock-ranges-wedge-node](lock-ranges-wedge-node.md): Locking many ranges on a full disk stopped the node
+- [locked-version-becomes-tentative-again](locked-version-becomes-tentative-again.md): A committed version can be called tentative again
 - [log-of-two-nodes-never-leaves-its-site](log-of-two-nodes-never-leaves-its-site.md): A log that two nodes kept appending to never left its site
 - [log-rotation-wipes-conflict-copy](log-rotation-wipes-conflict-copy.md): Rotating a log wiped out its conflict copy
 - [log-says-no-changes-beyond-its-reach](log-says-no-changes-beyond-its-reach.md): `log` says that nothing changed in a time that it knows nothing of

@@ -142,7 +142,7 @@ Repeats ran on four to six cores of a machine at a load of 40 to 110.
 |---|---|---|
 | `locks::a_version_rename_or_delete_stays_incoming_…` | The test. An idle fleet never drops the commits that only acknowledge others, and a late sample asked for those. It now keeps saving | Only in whole runs |
 | Short seed 3, `WholeVersions` | The checker. A save whose node dies in its `close` can take effect after the error, between two reads of one reader: 4 of 4 tries at will, and 0 of 2 without the kill | Only in whole runs |
-| Short seed 1, `CommitIsFinal` | **Not traced.** [The product has four ways to do that](locked-version-becomes-tentative-again.md), all open | Not seen again |
+| Short seed 1, `CommitIsFinal` | **Not traced.** [The product had four ways to do that](locked-version-becomes-tentative-again.md), since mended | Not seen again |
 | Short seed 1, `NoNeedlessConflict` | Since 767a67ac a neighbour's save that is under way outlives a delete. The checker demanded that it keep nothing | Only in whole runs |
 | Simulator seed 1000138 | Fixes changed its history. The tree kept an unseen version, and the check wanted two copies of it. The shrunk history fails at 46573afe too | It replays exactly |
 | `racing-moves-confuse-the-kernel` | [Loans](../loans.md), which are gone. Two lost races in a row can still give `ESTALE` | 20 of 20 |

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::ingest::may_admit;
 use crate::log::{FIRST_RUN, OriginRow};
 use crate::writer::{Writer, WriterIfNeeded};
-use crate::{Batch, BatchError, Claim, Log, office, reclaim, rehearsal, transfer};
+use crate::{Batch, BatchError, Claim, Log, ashore, office, reclaim, rehearsal, transfer};
 
 /// An effort that takes some ten milliseconds: how many tentative operations one command may redo.
 pub const EFFORT: u64 = 4096;
@@ -225,7 +225,7 @@ impl Command {
 
 impl Executed {
     pub(crate) fn new(tree: Tree, reply: Reply, log_grew: bool) -> Self {
-        let (changes, events) = tree.finish();
+        let (changes, events) = tree.finish_with(ashore::keep_word);
         Self { reply: Ok(reply), changes, events, log_grew }
     }
 

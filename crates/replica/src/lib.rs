@@ -5,6 +5,7 @@
 //! [`Exchange`] decides what to say to peers, and hands what they send back as a [`Command`].
 //! Neither has a clock, a thread or a socket.
 
+mod ashore;
 mod batch;
 mod chain;
 mod charter;

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Action, Csn, Name, ObjectId, Place, Seen};
+use hawser_model::{Action, Csn, Name, ObjectId, Seen};
 use hawser_tree::storage::{Key, Table};
 use hawser_tree::{Ascent, CallError, Ino, Item};
 
+use crate::ashore::is_ashore;
 use crate::log::segment::Commits;
 use crate::replay::committed_state;
 use crate::{Log, transfer};
@@ -16,9 +17,9 @@ impl Log<'_> {
     pub fn is_committed(&self, ino: Ino) -> Result<bool, CallError> {
         let members = self.view.members_of(ino)?;
         Ok(!self.may_give_way()
-            && members
-                .iter()
-                .any(|(seen, place)| self.is_ashore(*seen, place) && self.ancestors_are_ashore(place.parent)))
+            && members.iter().any(|(seen, place)| {
+                is_ashore(&self.view, self.rows, *seen, place) && self.ancestors_are_ashore(place.parent)
+            }))
     }
 
     /// Whether this site has heard that its commits may not stand, or is replacing them. It cannot tell which will.
@@ -72,46 +73,12 @@ impl Log<'_> {
         self.is_committed(ino) != Ok(true) || self.view.stat(ino).is_ok_and(has_other_attrs)
     }
 
-    fn is_ashore(&self, seen: Seen, shown: &Place) -> bool {
-        let Some(object) = committed_state(&self.view, self.rows, seen.object) else { return false };
-        let Some(found) = self.view.find(&object, seen) else { return false };
-        let branch = &object.branches[found.branch];
-        // A committed move may have taken it from where it is still shown, until a fork lands there or a lock ends.
-        let has_yet_to_leave = || {
-            let is_held_back = || self.view.is_held_back(seen.object) && self.is_unmoved(seen, &branch.place);
-            branch.has_left(&found.version, shown) && (self.view.is_frozen(seen.object) || is_held_back())
-        };
-        // No primary answers for a deleted version, until the entry that revives it has been committed too.
-        let is_revived = || {
-            let shown = self.view.object(seen.object).filter(|it| !it.is_directory());
-            shown.is_some_and(|it| {
-                self.view.find(&it, seen).is_some_and(|found| !it.is_dismissed(found.position()))
-            })
-        };
-        if object.is_dismissed(found.position()) && is_revived() {
-            return false;
-        }
-        found.version.stored && (branch.place == *shown || has_yet_to_leave())
-    }
-
-    /// Whether the tentative entries leave a version where the committed ones put it.
-    fn is_unmoved(&self, seen: Seen, committed: &Place) -> bool {
-        let object = self.view.object(seen.object);
-        object.is_some_and(|object| {
-            self.view
-                .find(&object, seen)
-                .is_some_and(|found| object.branches[found.branch].place == *committed)
-        })
-    }
-
     fn ancestors_are_ashore(&self, mut directory: ObjectId) -> bool {
         let mut ascent = Ascent::default();
         while directory != ObjectId::ROOT {
             let shown =
                 self.view.object(directory).expect("a shown directory is in the log").trunk().place.clone();
-            if committed_state(&self.view, self.rows, directory)
-                .is_none_or(|committed| committed.trunk().place != shown)
-            {
+            if !is_ashore(&self.view, self.rows, Seen { object: directory, version: directory.0 }, &shown) {
                 return false;
             }
             directory = ascent.pass(shown.parent);

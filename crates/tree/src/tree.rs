@@ -103,7 +103,16 @@ impl<'a> Tree<'a> {
     }
 
     /// Ends the command.
-    pub fn finish(mut self) -> (Changes, Vec<Event>) {
+    pub fn finish(self) -> (Changes, Vec<Event>) {
+        self.finish_with(|_, _, _| {})
+    }
+
+    /// Likewise. Once it is settled what is shown, `last` gets the rows from before the command, and the objects that it has
+    /// touched which were or are shown otherwise than the committed entries alone would have them.
+    pub fn finish_with(
+        mut self,
+        last: impl FnOnce(&mut Self, &dyn Rows, &[ObjectId]),
+    ) -> (Changes, Vec<Event>) {
         let mut changed = self.freeze_changed_files();
         // A file that has been forgotten waits for a lock, but for no draft.
         if self.header.totals.timed_drafts + self.header.totals.hiding > 0 {
@@ -115,6 +124,8 @@ impl<'a> Tree<'a> {
             self.keep_held_files_merged();
             self.keep_locked_names();
             self.date_renamed_things();
+            let (before, in_flux) = (self.txn.below(), std::mem::take(&mut self.touched.in_flux));
+            last(&mut self, before, &Vec::from_iter(in_flux));
         }
         std::mem::take(&mut self.touched.awaited).write(&mut self.txn);
         let (events, conflicts_changed) = std::mem::take(&mut self.touched).into_events(&self.view());

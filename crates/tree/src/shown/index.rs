@@ -49,6 +49,10 @@ impl Tree<'_> {
 
     /// Writes the rows that are the object's own, and returns what is to be done to the [shared](super::shared) ones.
     pub(super) fn store_own(&mut self, id: ObjectId, old: &Record, mut new: Record) -> Option<Refacing> {
+        // Its committed state may have changed, even if the record has not.
+        if [old, &new].iter().any(|it| it.is_kept_as_it_was() || it.tentative && !old.landed.is_empty()) {
+            self.touched.in_flux.insert(id);
+        }
         if *old == new {
             return None;
         }
@@ -241,6 +245,8 @@ pub(crate) struct Touched {
     pub plain: HashSet<ObjectId>,
     /// Files that it has changed which have been moved, and whose bytes are still on their way.
     pub moved_ahead: BTreeSet<ObjectId>,
+    /// Objects that it has stored, which may have been shown, and which were or are [in flux](Record::is_in_flux).
+    pub in_flux: BTreeSet<ObjectId>,
     pub forsaken: Vec<Forsaken>,
     pub newcomers: Vec<Newcomer>,
     /// The two lists of drafts have none below these counts. Each entry would otherwise step over all that were sealed before it.
@@ -309,6 +315,7 @@ impl Touched {
         }
         self.events.extend(part.events);
         self.moved_ahead.extend(part.moved_ahead);
+        self.in_flux.extend(part.in_flux);
         self.forsaken.extend(part.forsaken);
         self.newcomers.extend(part.newcomers);
         self.conflicts |= part.conflicts;

@@ -89,6 +89,16 @@ impl Record {
         }
     }
 
+    /// Whether a draft, a lock or late bytes decide what is shown of it, and not the log.
+    pub fn is_kept_as_it_was(&self) -> bool {
+        self.sketch.is_some() || self.frozen.is_some()
+    }
+
+    /// Whether it may be shown otherwise than the committed entries alone would have it.
+    pub fn is_in_flux(&self) -> bool {
+        self.tentative || self.is_kept_as_it_was()
+    }
+
     /// Whether it has several branches, in the log or in its draft.
     pub fn has_forked(&self) -> bool {
         self.object.as_ref().is_some_and(Object::has_forked)

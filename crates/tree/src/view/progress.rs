@@ -8,7 +8,7 @@ use hawser_rules::Position;
 use super::View;
 use crate::local::Draft;
 use crate::local::sketch::Hold;
-use crate::shown::face::Face;
+use crate::shown::face::{DRAFT, Face};
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, decode_object_row};
 use crate::{DraftId, Ino, Writing};
@@ -124,6 +124,18 @@ impl View<'_> {
         let record = self.record(id);
         record.sketch.is_some()
             && (record.draft().is_none() || !record.awaited_places(&record.faces(id)).is_empty())
+    }
+
+    /// The versions of an object that are shown and have been logged, each with the place that it is shown for.
+    pub fn logged_faces(&self, id: ObjectId) -> Vec<(Seen, Place)> {
+        let record = self.decoded(id);
+        let logged = record.shown().iter().filter(|face| face.saved_at != DRAFT);
+        logged.map(|face| (face.seen, face.place.clone())).collect()
+    }
+
+    /// Whether an object may be shown otherwise than the committed entries alone would have it.
+    pub fn is_in_flux(&self, id: ObjectId) -> bool {
+        self.decoded(id).is_in_flux()
     }
 
     /// Where an object is shown.
