@@ -55,6 +55,8 @@ pub struct Archive {
     ends: BTreeMap<[u8; 32], Vec<EntryId>>,
     /// A primary has been restored or replaced by force since the fleet last settled, so the order may fork.
     pub may_fork: bool,
+    /// That was so before the fleet last settled, which a restored site may live through again.
+    pub may_have_forked: bool,
     /// It has, or a site has been restored to an order that was given up.
     pub has_forked: bool,
 }
@@ -159,6 +161,7 @@ impl Archive {
     /// The fleet has settled on the commits of `held`. From now on a second order takes a new disaster.
     pub fn settle(&mut self, held: &Held) {
         (self.settled_nodes, self.settled_commits) = (self.orders.len(), held.commits.len());
+        self.may_have_forked |= self.may_fork;
         (self.may_fork, self.has_forked) = (false, false);
     }
 
@@ -203,6 +206,14 @@ impl Archive {
             .flat_map(|entry| &entry.ops)
             .filter(|op| op.action == Action::Forget)
             .map(|op| op.seen)
+    }
+
+    /// Whether a file has been deleted, and a later primary has said that it lacks this version. An heir fetches none that is deleted.
+    pub fn was_revived_in_vain(&self, seen: Seen) -> bool {
+        let ops =
+            || self.entries.values().flat_map(|entry| &entry.ops).filter(|op| op.seen.object == seen.object);
+        ops().any(|op| matches!(op.action, Action::Delete { .. } | Action::Absorb))
+            && ops().any(|op| op.seen == seen && op.action == Action::Missing)
     }
 
     /// How many versions hold `body`.

@@ -2,6 +2,7 @@
 
 pub mod called;
 pub mod events;
+pub mod finality;
 pub mod gone;
 pub mod holds;
 pub mod late;
@@ -43,6 +44,8 @@ pub enum Promise {
     LocksHold,
     /// Nothing is called committed before it is safe ashore.
     NeverEarly,
+    /// What has been called committed stays so, for as long as it is shown at the same place.
+    CommitIsFinal,
     /// Digests are equal exactly when trees are.
     Digest,
     /// Every change is announced, and only this site changes the bytes under an inode number.

@@ -167,12 +167,19 @@ impl Reference {
         tree
     }
 
-    /// Whether the committed entries alone have a version at `place`, and its ancestors where they are.
-    /// If it `is_held_back` for a fork, it is enough that they had it there before a move.
-    pub fn is_committed(&self, version: VersionId, place: &Place, is_held_back: bool) -> bool {
+    /// Whether the committed entries alone have a version at `place`.
+    /// If it `is_held_back` there, it is enough that they had it there before a move.
+    pub fn is_committed_at(&self, version: VersionId, place: &Place, is_held_back: bool) -> bool {
         let has_left = || is_held_back && self.left.contains(&(version, place.clone()));
         self.committed.get(&version).is_some_and(|now| now == place || has_left())
-            && self.ancestors(place.parent).all(|above| self.committed.get(&above.head) == Some(&above.place))
+    }
+
+    /// Likewise for the directories above `place`, of which some have `stayed` where they were committed.
+    pub fn has_committed_ancestors(&self, place: &Place, stayed: &[(Seen, Place)]) -> bool {
+        self.ancestors(place.parent).all(|Line { object, head, place, .. }| {
+            let has_stayed = stayed.contains(&(Seen { object: *object, version: *head }, place.clone()));
+            self.is_committed_at(*head, place, has_stayed)
+        })
     }
 
     /// The files' newest versions that are missing, each with its author if its record is open.

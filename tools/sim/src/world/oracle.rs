@@ -11,6 +11,7 @@ use hawser_tree::storage::{Rows, Txn};
 use super::World;
 use super::site::Site;
 use super::users::clearing_up;
+use crate::check::finality::{Committed, Standing};
 use crate::check::logs::{Held, version_made};
 use crate::check::{Checked, Promise, ensure, posix, replica};
 use crate::history::SiteIndex;
@@ -65,20 +66,43 @@ impl World {
     }
 
     /// A file is committed only when its version, name and ancestors have CSNs and the primary has its bytes.
-    fn watch_status(&self, index: SiteIndex, reference: &Reference) -> Checked {
+    /// It then stays so, unless the order may fork.
+    fn watch_status(&mut self, index: SiteIndex, reference: &Reference) -> Checked {
         let (view, log) = (self.view(index), Log::new(self.rows(index)));
         // An earlier primary's bytes are not enough. But nobody can know that the present one has lost its disks.
         let signer = self.sites.iter().find(|site| site.id == log.term().tenure.site && !site.restored);
         let is_frozen = |seen: &Seen| {
             view.is_frozen(seen.object) || view.frozen().iter().any(|frozen| frozen.object == seen.object)
         };
-        for Node { item, path, .. } in
-            self.shown(index).nodes().filter(|node| log.is_committed(node.item.ino) != Ok(false))
-        {
-            let members = view.members_of(item.ino).unwrap_or_default();
-            let has_csns = members.iter().any(|(seen, place)| {
-                reference.is_committed(seen.version, place, view.is_held_back(seen.object) || is_frozen(seen))
-            });
+        let mut committed = Committed::default();
+        for node @ Node { item, path, .. } in self.shown(index).nodes() {
+            let (members, mut has_csns) = (view.members_of(item.ino).unwrap_or_default(), false);
+            for member @ (seen, place) in &members {
+                let has_stayed = self.sites[index].disk.committed.placed.contains(member);
+                let is_held_back = has_stayed || view.is_held_back(seen.object) || is_frozen(seen);
+                if reference.is_committed_at(seen.version, place, is_held_back) {
+                    committed.placed.push(member.clone());
+                    has_csns |=
+                        reference.has_committed_ancestors(place, &self.sites[index].disk.committed.placed);
+                }
+            }
+            let standing = Standing::of(&view, node);
+            let was_committed = self.sites[index].disk.committed.has(&standing);
+            if log.is_committed(item.ino) == Ok(false) {
+                // One that must adopt a state cannot tell whether its old disks hold an order that has been given up.
+                let is_rejoining =
+                    self.sites[index].restored && (log.may_give_way() || self.archive.may_have_forked);
+                ensure!(
+                    !was_committed
+                        || self.archive.may_fork
+                        || is_rejoining
+                        || members.iter().any(|(seen, _)| self.archive.was_revived_in_vain(*seen)),
+                    Promise::CommitIsFinal,
+                    "{path} is tentative again at site {index}"
+                );
+                continue;
+            }
+            committed.things.push(standing);
             let safe = has_csns
                 && item
                     .body
@@ -91,6 +115,7 @@ impl World {
             };
             ensure!(signer.is_none_or(is_held), Promise::NeverEarly, "the present primary lacks {path}");
         }
+        self.sites[index].disk.committed = committed;
         Ok(())
     }
 

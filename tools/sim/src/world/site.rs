@@ -11,6 +11,7 @@ use hawser_tree::storage::MemoryRows;
 
 use super::users::Process;
 use crate::check::called::Past;
+use crate::check::finality::Committed;
 use crate::check::holds::Holds;
 use crate::check::logs::Held;
 use crate::check::replacement::{Created, Vacated};
@@ -36,6 +37,7 @@ pub struct Disk {
     pub locked: Vec<Ino>,
     /// The objects that have been in a draft ever since it was waiting for a file to be closed.
     pub kept_open: HashSet<ObjectId>,
+    pub committed: Committed,
     pub past: Past,
     pub vacated: Vacated,
     pub created: Created,

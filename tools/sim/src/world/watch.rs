@@ -265,6 +265,7 @@ impl World {
         if !Log::new(self.rows(index)).is_adopting() {
             self.watch_replica(index, now)?;
         } else {
+            self.sites[index].disk.committed = Default::default();
             let log = Log::new(self.rows(index));
             let early = self.shown(index).nodes().find(|node| log.is_committed(node.item.ino) == Ok(true));
             ensure!(
