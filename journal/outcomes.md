@@ -68,7 +68,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K50 | `copy_file_range` stops early off x86-64 | Open | No script |
 | K51 | Change times lag in a large merge | Open | No script |
 | K52 | Small wrong answers on a full disk | Open | No script |
-| K53 | Only 256 `lost-save` records in a directory | Open | No script |
+| K53 | Only 256 `lost-save` records in a directory | Not so any more | Only 7106f08 wrote such notes. Records are now derived from the missing versions: `a_directory_lists_every_new_file_that_it_has_lost_however_many` |
 | K54 | A local user takes the console's port | Open | No script |
 | K55 | A revoked right works at a site that has not heard | Open | No script |
 | K56 | A site that has not heard gives old bytes away | No fix possible | `cut-off-site-gives-away-old-bytes`. [The argument holds](#the-arguments-that-no-fix-is-possible) while a site must work alone |

@@ -17,7 +17,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (52)
+## Open, and not reached (50)
 
 - [absent-vessels-edit-hides-offices-moves](absent-vessels-edit-hides-offices-moves.md): A vessel that leaves before its bytes have arrived hides the offices' moves and deletes of those files
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
@@ -35,7 +35,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [lossy-link-is-closed-for-too-many-gaps](lossy-link-is-closed-for-too-many-gaps.md): A fast link that loses a fifth of its packets is closed again and again
 - [mapping-undoes-time-that-was-set](mapping-undoes-time-that-was-set.md): A time that is set while a file is mapped for writing is lost
 - [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
-- [missing-fork-leaves-no-version](missing-fork-leaves-no-version.md): If a vessel settles a conflict and is lost before its bytes arrive, no version of the file is shown
 - [moving-forgotten-copy-moves-the-drawing](moving-forgotten-copy-moves-the-drawing.md): If a restored site renames a conflict copy that the fleet has forgotten, the original moves
 - [nfs-save-blocks-restore](nfs-save-blocks-restore.md): A file that a workstation has saved through NFS cannot be restored while Ganesha keeps it open
 - [nfs-saves-count-as-roots](nfs-saves-count-as-roots.md): Saves through NFS count as root's, so `restore --by USER` undoes nothing and succeeds
@@ -71,7 +70,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (671)
+## Fixed (674)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -357,6 +356,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [mirror-moves-database-from-its-log](mirror-moves-database-from-its-log.md): A mirror moved an open database away from its log
 - [mirror-puts-database-beside-anothers-log](mirror-puts-database-beside-anothers-log.md): A mirror put a database beside the log of another
 - [mirror-saves-two-files-into-one](mirror-saves-two-files-into-one.md): A mirror saved two of the source's files into one
+- [missing-fork-leaves-no-version](missing-fork-leaves-no-version.md): If a vessel settles a conflict and is lost before its bytes arrive, no version of the file is shown
 - [mistyped-level-beside-module-silences-errors](mistyped-level-beside-module-silences-errors.md): A mistyped log level still silenced errors beside a module
 - [mistyped-log-level-silences-every-error](mistyped-log-level-silences-every-error.md): A mistyped log level silenced every error
 - [mount-over-data-directory-hangs](mount-over-data-directory-hangs.md): A node that was mounted over its own data hung

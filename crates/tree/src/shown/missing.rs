@@ -8,7 +8,7 @@
 //!    sites show that *stand-in*. Files that were deleted to make way for the missing version come back.
 //! 3. Every site goes on asking for it. When the primary has the bytes, it is a version like any other.
 
-use hawser_model::{Absence, Action, Content, Lamport, Name, ObjectId, Op, Seen, VersionId};
+use hawser_model::{Absence, Action, Content, Lamport, Name, ObjectId, Op, Place, Seen, VersionId};
 use hawser_rules::{Branch, Note, NoteKind, OldVersion};
 
 use crate::shown::record::Record;
@@ -150,8 +150,8 @@ impl View<'_> {
         earlier.into_iter().filter_map(bytes).collect()
     }
 
-    /// The files that gave way to the `lost` branch of an object: those that its author has deleted under one of its
-    /// names since its stand-in was saved, or else since the branch began.
+    /// The files that gave way to the `lost` branch of an object: those that its author has deleted since its stand-in was
+    /// saved, or else since the branch began, and that had one of its names or were another side of it.
     fn displaced_by(&self, id: ObjectId, lost: &Branch, earlier: Option<&OldVersion>) -> Vec<Seen> {
         let first = Seen { object: id, version: lost.fork.map_or(id.0, |(first, _)| first) };
         let began = || self.old_version(first).map_or(lost.head.lamport, |first| first.version.lamport);
@@ -165,12 +165,25 @@ impl View<'_> {
         let places = lost.former_places.iter().map(|former| &former.place).chain([&lost.place]);
         let mut names: Vec<(ObjectId, &Name)> = places.map(|place| (place.parent, &place.name)).collect();
         names.extend(lost.pinned_from.iter().map(|name| (lost.place.parent, name)));
-        let mut displaced = Vec::new();
+        let mut deleted = Vec::new();
+        // A file that was moved to a name may have had the last one put aside first.
+        let may_be_aside = earlier.is_none() && !lost.former_places.is_empty();
         for (parent, name) in names {
             for member in self.directory_of(parent).map_or(vec![parent], |dir| dir.members) {
-                displaced.extend(self.remains(member, Some(name)).filter(is_displaced).map(|it| it.seen));
+                deleted.extend(self.remains(member, Some(name)));
+                let is_it =
+                    |place: &Place| place.parent == member && self.header.names.same(&place.name, name);
+                let beside = may_be_aside.then(|| self.remains(member, None)).into_iter().flatten();
+                deleted.extend(
+                    beside.filter(|it| it.branch.former_places.iter().any(|left| is_it(&left.place))),
+                );
             }
         }
+        for branch in self.object(id).into_iter().flat_map(|object| object.branches) {
+            let seen = Seen { object: id, version: branch.head.id };
+            deleted.extend(branch.removal().map(|removal| Remains { seen, by: removal.by, branch }));
+        }
+        let mut displaced = Vec::from_iter(deleted.into_iter().filter(is_displaced).map(|it| it.seen));
         displaced.sort();
         displaced.dedup();
         displaced

@@ -73,3 +73,20 @@ fn it_holds_up_no_reclaiming_which_spares_its_stand_in_until_that_is_needless() 
     let story = reclaim_all(story.at(BERGEN, &[write("f", "new")]));
     assert_eq!(story.0.view(BERGEN).superseded(file.object).count(), 0);
 }
+
+#[test]
+fn a_file_that_was_put_aside_for_it_and_deleted_there_comes_back() {
+    let story =
+        Story::after(&[write("f", "old")]).at(SKARV, &[write("g", "lost")]).at(SKARV, &[mv("f", "aside")]);
+    let story = story.at(SKARV, &[mv("g", "f")]).at(SKARV, &[rm("aside")]).step(Step::Talk(SKARV, BERGEN));
+    story.step(Step::Retire(SKARV)).settle().shows(BERGEN, &["aside=old"]);
+}
+
+#[test]
+fn a_directory_lists_every_new_file_that_it_has_lost_however_many() {
+    let writes = Vec::from_iter((0..260).map(|n| write(&format!("d/{n}"), &format!("lost {n}"))));
+    let story = Story::after(&[mkdir("d")]).at(SKARV, &writes).step(Step::Talk(SKARV, BERGEN));
+    let story = story.step(Step::Retire(SKARV)).settle();
+    assert_eq!(story.0.view(BERGEN).conflicts().len(), writes.len());
+    story.at(BERGEN, &[rmdir("d")]).settle().ends_with(&[], &["lost-save d: Skarv"]);
+}
