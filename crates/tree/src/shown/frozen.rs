@@ -173,7 +173,8 @@ impl Tree<'_> {
         self.freeze_files_moved_over(&mut changed);
         self.freeze_files_backed_up(&mut changed);
         let withdrawn = self.view().map(&self.without_the_plain(&changed), |view, (id, was)| {
-            was.iter().any(|old| view.is_withdrawn_early(old)).then_some(**id)
+            let is_early = |old| view.is_withdrawn_early(old) && !view.decoded(**id).has_left_regardless(old);
+            was.iter().any(is_early).then_some(**id)
         });
         for id in withdrawn.into_iter().flatten() {
             if self.freeze(id, &changed[&id], Cause::Incoming(id)) {

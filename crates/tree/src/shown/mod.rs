@@ -12,6 +12,7 @@ pub(crate) mod edited_attrs;
 pub(crate) mod face;
 pub(crate) mod frozen;
 pub(crate) mod guard;
+pub(crate) mod hidden;
 pub(crate) mod index;
 pub(crate) mod listing;
 pub(crate) mod lock_name;

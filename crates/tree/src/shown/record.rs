@@ -3,7 +3,7 @@
 //! A version is shown if its bytes are here, nobody has deleted it, and the same cannot be said of
 //! a version made from it. So a site goes on showing what it had until newer bytes have landed.
 
-use hawser_model::{Added, Body, Content, ObjectId, Passage, Place, Seen, Time, VersionId};
+use hawser_model::{Added, Body, Content, Lamport, ObjectId, Passage, Place, Seen, SiteId, Time, VersionId};
 use hawser_rules::{Branch, Object, OldVersion, Position};
 use serde::{Deserialize, Serialize};
 
@@ -202,7 +202,46 @@ impl Record {
         };
         let is_awaited =
             |place: &Place| self.incoming().any(|branch| branch.place == *place) && !is_filled(place);
-        shown.iter().map(|face| face.place.clone()).filter(is_awaited).collect()
+        let awaiting = shown.iter().filter(|face| is_awaited(&face.place) && !self.has_left_regardless(face));
+        awaiting.map(|face| face.place.clone()).collect()
+    }
+
+    /// The site whose delete or move has taken a face from its place, in the log, and when. A pin is nobody's wish.
+    pub fn departure(&self, face: &Face) -> Option<(SiteId, Lamport)> {
+        let object = self.object.as_ref()?;
+        let here = self.landed_in_stead_of(face)?.position();
+        let branch = &object.branches[here.branch];
+        let mut deletes = object.branches.iter().enumerate().filter_map(|(branch, it)| {
+            it.dismissed.filter(|delete| object.descends(Position { branch, depth: delete.depth }, here))
+        });
+        let is_moved = branch.place != face.place && branch.pinned_from.is_none();
+        let delete = deletes.next().map(|it| (it.by.site, it.lamport));
+        delete.or(is_moved.then_some((branch.arrival.by.site, branch.arrival.lamport)))
+    }
+
+    /// The version of a face, or else the one that has landed on its branch since.
+    fn landed_in_stead_of(&self, face: &Face) -> Option<OldVersion> {
+        let branches = &self.object.as_ref()?.branches;
+        let line = |it: &OldVersion| branches[it.branch].fork.map_or(face.seen.object.0, |(first, _)| first);
+        let here = || self.landed_versions().map(|(found, _)| found);
+        here()
+            .find(|it| it.version.id == face.seen.version)
+            .or_else(|| here().find(|it| line(it) == face.line))
+    }
+
+    /// Whether a face was taken from its place by a site that shows no sign of having had the forks which are coming there.
+    /// That does not wait for them: perhaps only their author has the bytes, and it may be away for weeks.
+    pub fn has_left_regardless(&self, face: &Face) -> bool {
+        let Some((site, left_at)) = self.departure(face) else { return false };
+        let may_have_had = |Branch { head, fork, arrival, keepers, .. }: &Branch| {
+            head.stored
+                || head.by.site == site
+                || fork.is_some_and(|(first, _)| first.origin.site == site)
+                || arrival.by.site == site && arrival.lamport >= head.lamport.min(left_at)
+                || keepers.iter().any(|keeper| keeper.site == site && keeper.at >= left_at)
+        };
+        !self.incoming().any(|fork| fork.place == face.place && may_have_had(fork))
+            && self.owed_fallbacks().next().is_none()
     }
 
     /// Keeps the faces of `shown` that touch the [`Self::awaited_places`] where they were, and lets the

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use hawser_model::{Member, ObjectId, Seen, SiteId, SiteName};
+use hawser_model::{Member, Seen, SiteId, SiteName};
 use hawser_replica::Vector;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -165,8 +165,9 @@ impl Wan {
         }
 
         // A lock here can hide another site's change, and so can a draft, such as one that renames the file.
+        // So can the late bytes of another file.
         if sites.len() > 1 {
-            self.await_programs(progress).await;
+            self.await_shown(&sites, progress).await;
         }
         self.0.site.settle().await;
         self.await_being_current(progress).await;
@@ -183,19 +184,20 @@ impl Wan {
         }
     }
 
-    async fn await_programs(&self, progress: &watch::Sender<Waiting>) {
-        let hidden = |rows: &hawser_site::View| -> BTreeSet<ObjectId> {
-            let view = rows.tree();
-            let masked =
-                view.drafts().into_iter().filter(|draft| draft.masking).flat_map(|draft| draft.objects);
-            masked.chain(view.frozen().into_iter().map(|frozen| frozen.object)).collect()
-        };
+    async fn await_shown(&self, sites: &BTreeSet<SiteId>, progress: &watch::Sender<Waiting>) {
         let rows = self.0.site.fresh().await;
-        let mut awaited = block_in_place(|| hidden(&rows));
+        let held_back = block_in_place(|| rows.tree().all_held_back());
+        let mut awaited = block_in_place(|| rows.tree().hiding_work_of(sites, &held_back));
         drop(rows);
         self.until(progress, |rows| {
-            awaited = &awaited & &hidden(rows);
-            (!awaited.is_empty()).then_some(Waiting::Programs(awaited.len()))
+            let view = rows.tree();
+            awaited = &awaited & &view.hiding_work_of(sites, &held_back);
+            (!awaited.is_empty()).then(|| {
+                match (&awaited & &view.hiding_work_of(&BTreeSet::new(), &[])).len() {
+                    0 => Waiting::Incoming(awaited.len()),
+                    files => Waiting::Programs(files),
+                }
+            })
         })
         .await;
     }

@@ -7,6 +7,7 @@ mod conflicts;
 mod editors;
 mod fuzz;
 mod hubs;
+mod late;
 mod locks;
 mod logs;
 mod missing;
