@@ -1,7 +1,7 @@
 //! A name does not vanish only because bytes are late.
 
 use hawser_model::ObjectId;
-use hawser_tree::View;
+use hawser_tree::{View, Want};
 
 use super::{Checked, Promise::LateBytes, ensure};
 use crate::shown::{Node, Tree};
@@ -18,8 +18,11 @@ pub fn names_stay(before: &Tree, after: &Tree, view: &View, in_turns: &[ObjectId
         if after.node(at.dir).filter(is_its_own).is_none() {
             continue;
         }
-        let mut places = view.wants_of(node.item.seen.object).into_iter().map(|want| want.place);
-        let awaited = places.any(|place| place.parent == node.item.place.parent && place.name == at.name);
+        let mut wants = view.wants_of(node.item.seen.object).into_iter();
+        let awaited = wants.any(|want| {
+            (want.place.parent, &want.place.name) == (node.item.place.parent, &at.name)
+                && !is_third_sites_doing(view, node, &want)
+        });
         // Somebody who deletes a file need not wait for an edit that revives it.
         let forked = view.object(node.item.seen.object).is_some_and(|object| object.has_forked());
         ensure!(
@@ -30,4 +33,20 @@ pub fn names_stay(before: &Tree, after: &Tree, view: &View, in_turns: &[ObjectId
         );
     }
     Ok(())
+}
+
+/// Whether a file has been deleted or renamed by a site that neither saved nor kept `want`, whose bytes the primary lacks.
+/// To wait for those would hide one site's work for as long as another is away.
+fn is_third_sites_doing(view: &View, file: &Node, want: &Want) -> bool {
+    let Some((own, fork)) = view.branch_of(file.item.seen).zip(view.branch_of(want.seen)) else {
+        return false;
+    };
+    let branches = view.object(want.seen.object).into_iter().flat_map(|object| object.branches);
+    let deletes = branches.filter_map(|it| it.dismissed).map(|it| (it.by.site, it.lamport));
+    let is_renamed = own.place != file.item.place && own.pinned_from.is_none();
+    let mut deeds = deletes.chain(is_renamed.then_some((own.arrival.by.site, own.arrival.lamport)));
+    !want.stored
+        && deeds.any(|(site, at)| {
+            site != want.author && fork.keepers.iter().all(|it| it.site != site || it.at < at)
+        })
 }
