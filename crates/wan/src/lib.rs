@@ -209,6 +209,7 @@ impl Wan {
             tokio::select! {
                 () = ours.run() => {}
                 () = self.watch_for_missing() => {}
+                () = self.watch_for_stranded() => {}
                 () = founding::until_current_is(false, site, &key) => {}
                 _ = leading.wait_for(|leading| !leading) => {}
             }

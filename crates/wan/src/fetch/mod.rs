@@ -29,6 +29,7 @@ mod queue;
 mod rebuild;
 pub(crate) mod recall;
 mod shorthand;
+mod stranded;
 mod supply;
 mod sweep;
 #[cfg(test)]

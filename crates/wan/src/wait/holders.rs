@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hawser_content::Purpose;
 use hawser_model::{Content, Member, Seen, SiteId, SiteName};
 use hawser_replica::Vector;
 use tokio::sync::watch;
@@ -173,17 +172,6 @@ impl Wan {
             block_in_place(|| versions.clone().filter(|it| site.view().tree().is_missing(*it)).collect());
         let outgoing = versions.filter(|_| goal == Goal::Committed).collect();
         self.await_versions(incoming, outgoing, |_, _| false, progress).await;
-    }
-
-    async fn land_earlier(
-        &self,
-        seen: Seen,
-        content: Content,
-        progress: &watch::Sender<Waiting>,
-    ) -> Option<()> {
-        let _pin = self.recall(content, progress).await.ok()?;
-        self.0.site.secure_all(&[content], Purpose::Incoming).await.ok()?;
-        self.0.site.land(&[seen]).await.ok()
     }
 
     /// Those of `sites` that see two copies of this one. Neither copy can see the other. Only the primary asks more than the primary.
