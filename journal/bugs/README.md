@@ -17,7 +17,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (48)
+## Open, and not reached (47)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
@@ -37,7 +37,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [moving-forgotten-copy-moves-the-drawing](moving-forgotten-copy-moves-the-drawing.md): If a restored site renames a conflict copy that the fleet has forgotten, the original moves
 - [nfs-save-blocks-restore](nfs-save-blocks-restore.md): A file that a workstation has saved through NFS cannot be restored while Ganesha keeps it open
 - [nfs-saves-count-as-roots](nfs-saves-count-as-roots.md): Saves through NFS count as root's, so `restore --by USER` undoes nothing and succeeds
-- [old-conflict-copy-jumps-into-the-name](old-conflict-copy-jumps-into-the-name.md): An old conflict copy can show under the file's name while a newer version is on its way
 - [old-handle-revives-file-in-closed-directory](old-handle-revives-file-in-closed-directory.md): A save through an old descriptor brings a deleted file back into a directory that has been closed
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
 - [other-spelling-changes-working-directory](other-spelling-changes-working-directory.md): Where case is ignored, another user's spelling changes what `getcwd` says, and git then sees no changes
@@ -68,7 +67,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (676)
+## Fixed (677)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -388,6 +387,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [nodes-that-differ-raise-no-alarm](nodes-that-differ-raise-no-alarm.md): Nodes of one site could show different trees in silence
 - [old-backup-brings-deleted-file-back](old-backup-brings-deleted-file-back.md): A backup from before the retention brought deleted files back
 - [old-backup-keeps-forgotten-file-in-vain](old-backup-keeps-forgotten-file-in-vain.md): At a site restored from a very old backup, keeping a forgotten file removes the other too
+- [old-conflict-copy-jumps-into-the-name](old-conflict-copy-jumps-into-the-name.md): An old conflict copy can show under the file's name while a newer version is on its way
 - [old-disk-apart-confirms-saves-in-vain](old-disk-apart-confirms-saves-in-vain.md): A disk from when the site had one node confirms saves while it is cut off, and they reach no tree
 - [old-disk-follows-without-the-files](old-disk-follows-without-the-files.md): A node with an old disk is listed as sound without the files
 - [old-disk-never-delivers-open-database](old-disk-never-delivers-open-database.md): An old disk that had crashed with a database open never delivered its commits

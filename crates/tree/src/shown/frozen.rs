@@ -11,6 +11,7 @@
 //!   would otherwise show before the `db` into which its commits were copied;
 //! - a file that goes because it was renamed over a frozen one. Its bytes would be shown nowhere;
 //! - a file that goes because one whose bytes are still on their way was moved over it. The name would be missing;
+//! - a file that becomes a conflict copy in favour of another whose bytes are still on their way, and that other if it had a name;
 //! - a file that goes because a version of it, whose bytes are still on their way, has become a backup. It is shown in
 //!   that one's stead, as if it had been moved;
 //! - a file that goes because another site has withdrawn its own side of a conflict, while the other side is on its way;
@@ -171,6 +172,7 @@ impl Tree<'_> {
         }
         frozen.iter().for_each(|id| drop(changed.remove(id)));
         self.freeze_files_moved_over(&mut changed);
+        self.freeze_files_displaced(&mut changed);
         self.freeze_files_backed_up(&mut changed);
         let withdrawn = self.view().map(&self.without_the_plain(&changed), |view, (id, was)| {
             let is_early = |old| view.is_withdrawn_early(old) && !view.decoded(**id).has_left_regardless(old);
@@ -222,6 +224,50 @@ impl Tree<'_> {
             });
             !newcomer.is_some_and(|newcomer| self.freeze(*id, was, Cause::Incoming(*newcomer)))
         });
+    }
+
+    /// Keeps the files that were pinned away from a name which they held, until the save that took it can be shown.
+    /// The name would be missing, or go to an older conflict copy.
+    fn freeze_files_displaced(&mut self, changed: &mut BTreeMap<ObjectId, Vec<Face>>) {
+        if self.header.totals.incoming_files == 0 {
+            return;
+        }
+        let view = self.view();
+        let pinned = view.map(&self.without_the_plain(changed), |view, &(&id, was)| {
+            let is = view.record(id).faces(id);
+            let pin = |old: &Face| {
+                let is_pinned = |new: &&Face| {
+                    (new.line, new.pinned_from.as_ref()) == (old.line, Some(&old.place.name))
+                        && new.place != old.place
+                };
+                Some((old.clone(), is.iter().find(is_pinned)?.arrival))
+            };
+            Vec::from_iter(was.iter().filter_map(pin))
+        });
+        let held_it = |old: &Face| View::new(self.txn.below()).thing(old.ino).is_ok_and(|it| it.holds_place);
+        let mut left = HashMap::<_, Vec<_>>::new();
+        for (old, pin) in pinned.into_iter().flatten().filter(|(old, _)| held_it(old)) {
+            left.entry(self.name_row(&old.place).1).or_default().push((old.seen.object, pin));
+        }
+        let wanting = self.touched.events().filter(|_| !left.is_empty()).filter_map(wanted_by);
+        for winner in BTreeSet::from_iter(wanting) {
+            let record = self.view().record(winner);
+            for Branch { place, arrival, head, .. } in record.incoming() {
+                let is_shown = |face: &Face| face.place == *place && face.saved_at >= arrival.lamport;
+                if head.lamport < arrival.lamport || record.sealed_faces(winner).iter().any(is_shown) {
+                    continue;
+                }
+                let losers =
+                    left.get(&self.name_row(place).1).into_iter().flatten().filter(|(loser, pin)| {
+                        *loser != winner && pin.by.site == arrival.by.site && pin.lamport <= arrival.lamport
+                    });
+                for id in losers.flat_map(|(loser, _)| [*loser, winner]) {
+                    if changed.get(&id).is_some_and(|was| self.freeze(id, was, Cause::Incoming(winner))) {
+                        changed.remove(&id);
+                    }
+                }
+            }
+        }
     }
 
     /// Keeps the files that were deleted by the entry that made a backup of a later version, if that shows nothing yet.
