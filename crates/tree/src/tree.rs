@@ -220,7 +220,8 @@ impl<'a> Tree<'a> {
             births: old.births.clone(),
             ..*old
         };
-        record.occupied = record.is_removed_directory() && view.holds_anything(id);
+        record.occupied =
+            record.is_removed_directory() && (view.holds_anything(id) || view.revision_of(id).is_some());
         record.hold_back(shown);
         if record.sketch.is_some() && !view.must_keep_rank(id) {
             refresh_arrivals(id, &mut record);

@@ -59,6 +59,10 @@ impl Tree<'_> {
         // A draft shows what it has, and the object is frozen anew when that is sealed.
         new.frozen = new.frozen.take().filter(|_| new.draft().is_none());
         let (was, is) = (old.faces(id), new.faces(id));
+        if new.occupied && is.is_empty() && self.unlist_waiting(id) {
+            // It has now been removed here too.
+            new.occupied = self.view().holds_anything(id);
+        }
         // Most entries change nothing that is shown until their bytes land, and the others one fork of many.
         let (gone, come) = (without(&was, &is), without(&is, &was));
         let differs =

@@ -23,7 +23,7 @@ pub(crate) struct Record {
     pub tentative: bool,
     /// The versions whose bytes are here, less those with a descendant that is here too.
     pub landed: Vec<Landed>,
-    /// This is a removed directory, and something in it is shown.
+    /// This is a removed directory, and something in it is shown, or it [waits for a revision](crate::shown::revisions).
     pub occupied: bool,
     /// While a draft holds the object, or it is held back for a fork, its faces come from here.
     pub sketch: Option<Sketch>,

@@ -18,7 +18,7 @@ use super::newcomers::Family;
 use super::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
 use crate::view::{Directory, Thing};
-use crate::{Branch, Companion, Frozen, Tree, View};
+use crate::{At, Branch, Companion, Frozen, Tree, View};
 
 /// These begin the rows of `Table::Locked` that list the files which wait for a revision, and that give each file's revision.
 const WAITING_ROW: &[u8] = b"r";
@@ -159,11 +159,7 @@ impl Tree<'_> {
             let (view, place) = (self.view(), &changed[&id][0].place);
             if view.waiting_for(revision).len() < MAX_WAITING && view.is_free(place) {
                 self.stop_waiting(id);
-                let mut waiting = self.view().waiting_for(revision);
-                waiting.push(id);
-                self.put_list(Table::Locked, &key(WAITING_ROW, revision), &waiting);
-                self.txn.put(Table::Locked, key(REVISION_ROW, id), &(id, revision));
-                self.header.totals.frozen += 1;
+                self.list_waiting(id, revision);
                 let frozen = Some(changed[&id].clone());
                 self.store(id, Record { frozen, sketch: None, ..self.view().record(id) });
                 kept.insert(id);
@@ -190,14 +186,55 @@ impl Tree<'_> {
         self.kept_in_the_way().into_iter().for_each(|id| self.stop_waiting(id));
     }
 
+    /// Call it before a name is taken out of a folder. If that is shown only for files which wait for their revisions, it
+    /// waits too, and this returns true. It must neither vanish under the caller, nor come back at other sites.
+    pub(crate) fn let_folder_wait(&mut self, at: &At) -> bool {
+        let view = self.view();
+        let Some(dir) = (self.header.totals.frozen > 0).then(|| view.directory(at.dir).ok()).flatten() else {
+            return false;
+        };
+        let faces = view.thing_named(&dir, &at.name).into_iter().flat_map(|thing| thing.faces);
+        let Some(revision) = faces.into_iter().find_map(|face| view.revision_of(face.seen.object)) else {
+            return false;
+        };
+        let mut removed = dir.members;
+        removed.retain(|id| view.decoded(*id).is_removed_directory());
+        if !removed.iter().all(|id| !id.is_shown_on_demand() && view.only_awaits_revisions(*id)) {
+            return false;
+        }
+        removed.retain(|id| view.revision_of(*id).is_none());
+        removed.into_iter().for_each(|id| self.list_waiting(id, revision));
+        true
+    }
+
+    fn list_waiting(&mut self, id: ObjectId, revision: ObjectId) {
+        let mut waiting = self.view().waiting_for(revision);
+        waiting.push(id);
+        self.put_list(Table::Locked, &key(WAITING_ROW, revision), &waiting);
+        self.txn.put(Table::Locked, key(REVISION_ROW, id), &(id, revision));
+        self.header.totals.frozen += 1;
+    }
+
     fn stop_waiting(&mut self, id: ObjectId) {
-        let Some(revision) = self.view().revision_of(id) else { return };
+        if !self.unlist_waiting(id) {
+            return;
+        }
+        let record = self.view().record(id);
+        if record.occupied && !self.view().holds_anything(id) {
+            self.store(id, Record { occupied: false, ..record });
+        }
+        self.show_as_logged(id);
+    }
+
+    /// Returns whether it was waiting.
+    pub(super) fn unlist_waiting(&mut self, id: ObjectId) -> bool {
+        let Some(revision) = self.view().revision_of(id) else { return false };
         let mut waiting = self.view().waiting_for(revision);
         waiting.retain(|other| *other != id);
         self.put_list(Table::Locked, &key(WAITING_ROW, revision), &waiting);
         self.txn.delete(Table::Locked, key(REVISION_ROW, id));
         self.header.totals.frozen -= 1;
-        self.show_as_logged(id);
+        true
     }
 
     /// The kept files because of which something has a rival, at a place that the command has touched.
@@ -301,6 +338,8 @@ impl View<'_> {
                     if !thing.is_directory() {
                         found.extend(self.is_kept_for_revision(seen.object).then_some(seen.object));
                     } else if removed_by.is_some() {
+                        found
+                            .extend(self.revision_of(seen.object).filter(|_| has_rival).map(|_| seen.object));
                         let names = self.keys_in(seen.object).take(MAX_SEARCHED);
                         places.extend(names.map(|name| (thing.as_directory(), name, has_rival)));
                     }

@@ -28,6 +28,14 @@ fn it_outlasts_revisions_that_never_came() {
 }
 
 #[test]
+fn deleting_it_here_too_leaves_its_folders_in_sight_for_now_and_revives_none() {
+    let story = Story::after(&[mkdir("a"), mkdir("a/b"), write("a/b/hull.dwg", "one")]);
+    let story = hears(story, &[write("hull.dwg", "two"), rm("a/b/hull.dwg"), rmdir("a/b"), rmdir("a")]);
+    let story = story.at(SKARV, &[rm("a/b/hull.dwg")]).shows(SKARV, &["a/", "a/b/"]);
+    story.at(SKARV, &[rmdir("a/b")]).shows(SKARV, &["a/"]).settle().ends_with(&["hull.dwg=two"], &[]);
+}
+
+#[test]
 fn an_edit_of_it_outlives_the_delete() {
     let story = revised().at(SKARV, &[write("hull1.dwg", "mine")]).settle();
     story.ends_with(&["hull1.dwg=mine", "hull2.dwg=two"], &["edit-delete hull1.dwg: Bergen"]);
