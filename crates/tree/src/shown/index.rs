@@ -87,6 +87,7 @@ impl Tree<'_> {
         self.index_backups(id, old, &mut new);
         self.touched.awaited.exchange(old, &new);
         self.touched.newcomers.extend(Newcomer::of(self.header.origin.site, id, old, &new));
+        self.touched.newcomers.extend(Newcomer::of_archive(self.header.origin.site, id, old, &new));
         self.touched.conflicts |= old.frozen.is_some() != new.frozen.is_some();
         self.touched.forsaken.extend(new.forsaken(id, &was));
 
