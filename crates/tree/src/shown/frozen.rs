@@ -9,6 +9,7 @@
 //!   written into the database. It would corrupt any other version;
 //! - a companion whose database is incoming, locked or not. Removing `db-wal` needs no bytes, so it
 //!   would otherwise show before the `db` into which its commits were copied;
+//! - a database that has landed ahead of the log or journal that was saved with it, and would lack commits or have half of one;
 //! - a file that goes because it was renamed over a frozen one. Its bytes would be shown nowhere;
 //! - a file that goes because one whose bytes are still on their way was moved over it. The name would be missing;
 //! - a file that becomes a conflict copy in favour of another whose bytes are still on their way, and that other if it had a name;
@@ -47,7 +48,7 @@ const FORGOTTEN_ROW: &[u8] = b"o";
 enum Cause {
     /// The end of the locks on this file.
     Lock(Ino),
-    /// The bytes of this database, of this file that was moved over them, or of this backup of theirs.
+    /// The bytes of this database or log, of this file that was moved over them, or of this backup of theirs.
     Incoming(ObjectId),
     /// The object's own bytes, since the version that it shows is forgotten.
     Forgotten(ObjectId),
@@ -154,6 +155,7 @@ impl Tree<'_> {
                 !lock.is_some_and(|face| self.freeze(*id, was, Cause::Lock(face.ino)))
             });
         }
+        self.freeze_databases_ahead_of_logs(&mut changed);
         let is_companion = |face: &Face| Companion::of(&face.place.name).is_some();
         let mut exposed = if keeps_any { Vec::from_iter(&changed) } else { self.without_the_plain(&changed) };
         exposed.retain(|(_, was)| keeps_any || was.is_empty() || was.iter().any(is_companion));
@@ -199,6 +201,27 @@ impl Tree<'_> {
         changed: &'c BTreeMap<ObjectId, Vec<Face>>,
     ) -> Vec<(&'c ObjectId, &'c Vec<Face>)> {
         changed.iter().filter(|(id, _)| !self.touched.plain.contains(id)).collect()
+    }
+
+    /// Keeps back new bytes of a database while a log or journal that the same site has saved beside it is on its way.
+    fn freeze_databases_ahead_of_logs(&mut self, changed: &mut BTreeMap<ObjectId, Vec<Face>>) {
+        if self.header.totals.incoming_files == 0 || changed.is_empty() {
+            return;
+        }
+        for (log, author, place) in self.view().incoming_logs() {
+            for id in BTreeSet::from_iter(self.view().tenants_at(&place).into_iter().map(|it| it.object)) {
+                let (Some(was), view) = (changed.get(&id), self.view()) else { continue };
+                let is_ahead =
+                    |is: &Face| is.author.site == author && was.iter().all(|was| was.body != is.body);
+                // Under a lock it is frozen in any case, and comes here again when that ends.
+                let must_wait = view.record(id).faces(id).iter().any(is_ahead)
+                    && view.is_late(log, changed)
+                    && view.lock_over(&place).is_none();
+                if must_wait && self.freeze(id, was, Cause::Incoming(log)) {
+                    changed.remove(&id);
+                }
+            }
+        }
     }
 
     /// Keeps the files that were deleted by the entry that moved another to their name, if that shows nothing yet.
@@ -622,17 +645,19 @@ impl View<'_> {
         };
         lock_at(place).or_else(|| {
             let database = Place { name: Companion::of(&place.name)?.1, ..*place };
-            // A database that is saved faster than it can be sent is always incoming, and moves on all the same.
-            let is_late = |id: &ObjectId| {
-                let record = self.record(*id);
-                let is_new = |was: &Vec<Face>| {
-                    record.faces(*id).iter().any(|is| was.iter().all(|was| was.body != is.body))
-                };
-                !changed.get(id).is_some_and(is_new) && record.incoming().next().is_some()
-            };
+            let is_late = |id: &ObjectId| self.is_late(*id, changed);
             let late = || self.tenants_at(&database).into_iter().map(|tenant| tenant.object).find(is_late);
             lock_at(&database).or_else(|| late().map(Cause::Incoming))
         })
+    }
+
+    /// Whether a file is incoming, and has not just got new bytes. One that is saved faster than it can be sent is always
+    /// incoming, and moves on all the same.
+    fn is_late(&self, id: ObjectId, changed: &BTreeMap<ObjectId, Vec<Face>>) -> bool {
+        let record = self.record(id);
+        let is_new =
+            |was: &Vec<Face>| record.faces(id).iter().any(|is| was.iter().all(|was| was.body != is.body));
+        !changed.get(&id).is_some_and(is_new) && record.incoming().next().is_some()
     }
 
     pub(crate) fn tenants_at(&self, place: &Place) -> Vec<crate::shown::index::Tenant> {

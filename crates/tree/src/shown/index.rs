@@ -11,6 +11,7 @@ use hawser_rules::Branch;
 use serde::{Deserialize, Serialize};
 
 use crate::local::{confined_key, stray_key};
+use crate::shown::companion::incoming_log_key;
 use crate::shown::depth::parent_of;
 use crate::shown::face::Face;
 use crate::shown::newcomers::Newcomer;
@@ -96,6 +97,8 @@ impl Tree<'_> {
         let noted = |faces: &[Face]| faces.iter().any(Face::is_noted);
         let seeks = |record: &Record| record.incoming().chain(record.missing()).next().is_some();
         self.flag(Table::Incoming, &Key::of(id), seeks(old), seeks(&new));
+        let is_log = |record: &Record| record.incoming_logs().next().is_some();
+        self.flag(Table::Locked, &incoming_log_key(id), is_log(old), is_log(&new));
         self.flag(Table::Unstored, &Key::of(id), old_share.unstored_files > 0, new_share.unstored_files > 0);
         self.flag(Table::Hiding, &Key::of(id), old_share.hiding > 0, new_share.hiding > 0);
         let is_missing = old.missing().chain(new.missing()).next().is_some();
