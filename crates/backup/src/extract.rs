@@ -12,8 +12,8 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, Per
 use std::path::{Path, PathBuf};
 
 use hawser_content::{Checked, is_hole};
-use hawser_model::{ACCESS_ACL, Body, Content, DEFAULT_ACL, Name, Special, Time};
-use hawser_tree::{Cursor, Ino, Item, Listed, UNFINISHED_XATTR, View, attributed_name};
+use hawser_model::{ACCESS_ACL, Body, Content, DEFAULT_ACL, Name, Special};
+use hawser_tree::{Cursor, Ino, Item, Listed, UNFINISHED_XATTR, View};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, Timespec, Timestamps, XattrFlags};
 use rustix::io::Errno;
 
@@ -29,13 +29,19 @@ impl Backup<'_> {
     /// Returns how many things that made. The watcher hears of those that are left out, or not exactly as they were.
     pub fn extract(&self, only: &[Name], to: &Path, watcher: &mut dyn Watcher) -> Result<u64> {
         let view = catching(|| Ok(View::new(&self.rows)))?;
-        let way = catching(|| {
+        let (root, way) = catching(|| {
             let absent = |_| Error::Refused(format!("this backup has no {}", spell(only)));
-            let mut way = vec![view.stat(Ino::ROOT).map_err(absent)?];
+            let listed = |name, it: &Item| Listed { name, ino: it.ino, kind: it.body.kind() };
+            let (mut dir, mut way) = (Ino::ROOT, Vec::new());
             for name in only {
-                way.push(view.lookup(way[way.len() - 1].ino, name).map_err(absent)?);
+                let item = view.lookup(dir, name).map_err(absent)?;
+                let mut others = view.whole_database(&item);
+                others.retain(|it| it.ino != item.ino && !item.body.is_directory());
+                let others = others.iter().filter_map(|it| Some(listed(view.locate(it.ino)?.name, it)));
+                way.push(Vec::from_iter(others.chain([listed(name.clone(), &item)])));
+                dir = item.ino;
             }
-            Ok(way)
+            Ok((view.stat(Ino::ROOT).map_err(absent)?, way))
         })?;
         crate::directory::make_empty(to)?;
         let here = File::open(to).map_err(at(to))?;
@@ -47,14 +53,8 @@ impl Backup<'_> {
                 Err(error) => return Err(at(to)(error)),
             }
         }
-        let (root, path, levels) = (way[0].clone(), Vec::new(), Vec::new());
-        let way = only.iter().zip(&way[1..]).map(|(name, it)| Listed {
-            name: name.clone(),
-            ino: it.ino,
-            kind: it.body.kind(),
-        });
-        let mut extraction =
-            Extraction { backup: self, view, watcher, way: way.collect(), to, here, path, levels, made: 0 };
+        let (path, levels) = Default::default();
+        let mut extraction = Extraction { backup: self, view, watcher, way, to, here, path, levels, made: 0 };
         extraction.enter(root);
         extraction.run()?;
         rustix::fs::syncfs(&extraction.here).map_err(at(to))?;
@@ -66,8 +66,8 @@ struct Extraction<'a> {
     backup: &'a Backup<'a>,
     view: View<'a>,
     watcher: &'a mut dyn Watcher,
-    /// The one name to take from each of the first directories.
-    way: Vec<Listed>,
+    /// What to take from each of the first directories: one name, or those of one database.
+    way: Vec<Vec<Listed>>,
     to: &'a Path,
     /// The directory that is being filled. Only this one is open, so a tree may be of any depth.
     here: File,
@@ -91,7 +91,7 @@ impl Extraction<'_> {
         self.levels.push(Level {
             item,
             more: only.is_none().then_some(None),
-            names: Vec::from_iter(only).into_iter(),
+            names: only.unwrap_or_default().into_iter(),
         });
     }
 
@@ -137,12 +137,10 @@ impl Extraction<'_> {
     fn make_all_of(&mut self, ino: Ino) -> Result<()> {
         let item = self.view.stat(ino).map_err(broken)?;
         let Some((whole, copies)) = self.view.if_broken_off(&item) else { return self.make(item) };
-        let (last, mut taken) = (self.path.len() - 1, None);
+        let last = self.path.len() - 1;
         let name = self.path[last].clone();
-        for copy in copies {
-            let second = copy.mtime.parts().0;
-            let second = second + i64::from(taken.replace(second) == Some(second));
-            self.path[last] = attributed_name(&name, "unfinished save", Time::from_parts(second, 0));
+        for (name, copy) in copies {
+            self.path[last] = name;
             self.attempt(|this| this.make(copy))?;
             self.watcher
                 .remark(&spell(&self.path), "a program had not finished this when the backup was made");
@@ -210,7 +208,9 @@ impl Extraction<'_> {
         let written = self.backup.vault.walk(part, &mut Filler { file: &file, shown, offset: 0 });
         self.watcher.advance(part.content.size);
         let ended = written.and_then(|()| file.set_len(part.content.size).map_err(at(shown)));
-        let named = ended.and_then(|()| rename(&partial, path, RenameFlags::NOREPLACE).map_err(at(shown)));
+        // A network file system, such as the tree's own mount, may refuse the bytes only now.
+        let closed = ended.and_then(|()| nix::unistd::close(file).map_err(at(shown)));
+        let named = closed.and_then(|()| rename(&partial, path, RenameFlags::NOREPLACE).map_err(at(shown)));
         named.inspect_err(|_| drop(fs::remove_file(&partial)))
     }
 

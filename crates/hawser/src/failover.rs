@@ -73,18 +73,24 @@ pub(crate) fn set_up(Failover { share, data, address, interface, router_id, etc 
 
     for (path, text) in &files {
         let written = fs::create_dir_all(path.parent().expect("it is under --etc"))
-            .and_then(|()| fs::write(path, [SIGNATURE, text].concat()));
+            .and_then(|()| save(fs::File::create(path)?, &[SIGNATURE, text].concat()));
         written.with_context(|| format!("cannot write {}", path.display()))?;
         say!("Wrote {}", path.display());
     }
     if !String::from_utf8_lossy(&present).lines().any(|line| line.trim() == include) {
-        let added =
-            fs::File::options().append(true).open(&main).and_then(|mut file| writeln!(file, "\n{include}"));
+        let added = fs::File::options()
+            .append(true)
+            .open(&main)
+            .and_then(|file| save(file, &format!("\n{include}\n")));
         added.with_context(|| format!("cannot add to {}", main.display()))?;
         say!("Added a line to {}", main.display());
     }
     say!("Now run: systemctl daemon-reload && systemctl restart smbd keepalived");
     Ok(())
+}
+
+fn save(mut file: fs::File, text: &str) -> std::io::Result<()> {
+    file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
 }
 
 fn read(path: &Path) -> Result<Option<Vec<u8>>> {

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use hawser_model::SiteName;
+use hawser_model::{Name, SiteName};
 use hawser_node::{Client, FleetOrder, Request, Response};
 
 use crate::args::{Own, Running, duration};
@@ -165,9 +165,15 @@ fn rescue(data: &Path, path: &Path) -> Result<()> {
     let mut client = Client::ask(data, &Request::Rescue)?;
     let file = File::options().write(true).create_new(true).mode(0o600).open(path);
     let mut file = file.map_err(|error| anyhow::anyhow!("cannot make {}: {error}", path.display()))?;
+    let spell = |path: &[Name]| Vec::from_iter(path.iter().map(ToString::to_string)).join("/");
+    let mut left_out = 0;
     let mut write = || loop {
         match client.next(None)? {
             Some(Response::Bytes(bytes, _)) => file.write_all(&bytes)?,
+            Some(Response::Remark { path, what, is_left_out }) => {
+                say!("{}: {what}", plain(&spell(&path)));
+                left_out += u64::from(is_left_out);
+            }
             Some(Response::Paths(damaged)) => return Ok(file.sync_all().map(|()| damaged)?),
             other => other.map(unexpected).map_or(Ok(()), Err)?,
         }
@@ -175,13 +181,15 @@ fn rescue(data: &Path, path: &Path) -> Result<()> {
     let damaged: Result<Vec<_>> = write();
     let damaged = damaged.inspect_err(|_| _ = std::fs::remove_file(path))?;
     for path in &damaged {
-        say!("damaged: {}", plain(&Vec::from_iter(path.iter().map(ToString::to_string)).join("/")));
+        say!("damaged: {}", plain(&spell(path)));
     }
     if !damaged.is_empty() {
         bail!(
             "the archive has all but {}\nhint: `dd conv=noerror,sync` copies from the mount what is left of a file",
             crate::print::count(damaged.len() as u64, "damaged file")
         );
+    } else if left_out > 0 {
+        bail!("the archive has all but {}", crate::print::count(left_out, "thing"));
     }
     Ok(())
 }

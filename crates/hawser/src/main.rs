@@ -34,7 +34,9 @@ mod usage;
 mod verify;
 mod yielding;
 
-use std::io::ErrorKind;
+use std::fs::File;
+use std::io::{ErrorKind, Write};
+use std::os::fd::AsFd;
 use std::process::ExitCode;
 
 use clap::Parser;
@@ -102,7 +104,17 @@ fn main() -> ExitCode {
         Command::Gate { mount } => hawser_fs::keep_gate(&mount).map_err(Into::into),
         Command::Lab(lab) => return lab.run().unwrap_or_else(|error| fail(error.into())),
     };
-    outcome.map_or_else(fail, |()| ExitCode::SUCCESS)
+    outcome.and_then(|()| close_output()).map_or_else(fail, |()| ExitCode::SUCCESS)
+}
+
+/// The output may be a file on a network file system, such as the tree's own mount, that refuses its bytes only now.
+fn close_output() -> anyhow::Result<()> {
+    let Ok(output) = std::io::stdout().as_fd().try_clone_to_owned().map(File::from) else { return Ok(()) };
+    if !output.metadata().is_ok_and(|it| it.is_file()) {
+        return Ok(());
+    }
+    let closed = std::io::stdout().flush().and_then(|()| Ok(nix::unistd::close(output)?));
+    closed.map_err(|error| anyhow::anyhow!("cannot write the output: {error}"))
 }
 
 fn fail(error: anyhow::Error) -> ExitCode {

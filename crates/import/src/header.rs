@@ -10,7 +10,7 @@ use tar::{Builder, EntryType, Header};
 /// A tar stream is made of these, and ends with two that are all zeros.
 pub const TAR_BLOCK_BYTES: usize = 512;
 
-/// All that comes before the bytes of one thing. Nothing for a socket or a device, which an import does not take.
+/// All that comes before the bytes of one thing. There is no header for a socket.
 pub fn tar_header(path: &[Name], body: &Body, mtime: Time, attrs: &Attrs) -> io::Result<Vec<u8>> {
     let mut header = Header::new_gnu();
     header.set_entry_type(match body {
@@ -18,8 +18,14 @@ pub fn tar_header(path: &[Name], body: &Body, mtime: Time, attrs: &Attrs) -> io:
         Body::File(_) => EntryType::Regular,
         Body::Symlink(_) => EntryType::Symlink,
         Body::Special(Special::Fifo) => EntryType::Fifo,
-        Body::Special(_) => return Ok(Vec::new()),
+        Body::Special(Special::CharDevice(_)) => EntryType::Char,
+        Body::Special(Special::BlockDevice(_)) => EntryType::Block,
+        Body::Special(Special::Socket) => return Err(io::ErrorKind::Unsupported.into()),
     });
+    if let &Body::Special(Special::CharDevice(number) | Special::BlockDevice(number)) = body {
+        header.set_device_major(rustix::fs::major(number.into()))?;
+        header.set_device_minor(rustix::fs::minor(number.into()))?;
+    }
     header.set_size(body.bytes_apart().map_or(0, |content| content.size));
     header.set_mode(attrs.mode.into());
     header.set_uid(attrs.uid.into());

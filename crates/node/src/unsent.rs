@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hawser_model::{Csn, Name, SiteId};
 use hawser_replica::Impasse;
-use hawser_tree::{Companion, Ino, View};
+use hawser_tree::{Ino, View};
 use hawser_wan::{Contact, PeerProgress};
 use tokio::task::block_in_place;
 use tokio::time::timeout;
@@ -75,16 +75,12 @@ impl Node {
     }
 }
 
-/// A database is of no use without its log or journal, nor those without it.
 fn with_whole_databases(view: &View, paths: Vec<Vec<Name>>) -> Vec<Vec<Name>> {
     let mut whole = BTreeSet::new();
     for path in paths {
         let find = |dir, name| view.lookup(dir, name).map(|item| item.ino);
         if let Ok(item) = path.iter().try_fold(Ino::ROOT, find).and_then(|ino| view.stat(ino)) {
-            let database = view.database_of(&item.place).map_or(item, |(_, database)| database);
-            let logs =
-                [Companion::Journal, Companion::Wal].map(|kind| view.companion_of(&database.place, kind));
-            whole.extend(logs.into_iter().flatten().chain([database]).filter_map(|it| view.path(it.ino)));
+            whole.extend(view.whole_database(&item).iter().filter_map(|it| view.path(it.ino)));
         }
         whole.insert(path);
     }

@@ -113,7 +113,7 @@ pub enum Request {
     },
     /// For administrators: the files that are here and not at the primary. Answered with [`Response::Paths`].
     Unsent,
-    /// For administrators: those files as a tar stream. Answered with any number of [`Response::Bytes`], then the
+    /// For administrators: those files as a tar stream. Answered with any number of [`Response::Bytes`] and [`Response::Remark`], then the
     /// [`Response::Paths`] that were left out because they are damaged.
     Rescue,
     /// For administrators. Answered with [`Response::Poison`].
@@ -231,6 +231,15 @@ pub enum Response {
     Link(crate::LinkReport),
     /// Who has what open for editing.
     Notices(Vec<crate::NoticeReport>),
+    /// What there is to say about one thing of a rescue. More follows.
+    Remark {
+        /// Where it is in the archive, or would be.
+        path: Vec<Name>,
+        /// In words.
+        what: String,
+        /// The archive lacks it.
+        is_left_out: bool,
+    },
 }
 
 fn frame(message: &impl Serialize) -> Vec<u8> {

@@ -1,14 +1,15 @@
 //! Sends the command line a tar stream of all that is only at this site.
 //!
 //! It has each directory on the way to a file, with its permissions, so what was private stays so when it is imported.
+//! A file that is being rewritten is in it as it would be after a crash at that moment.
 
 use std::collections::HashSet;
 use std::io;
 
 use hawser_import::{TAR_BLOCK_BYTES, tar_header};
-use hawser_model::{Content, Name};
-use hawser_site::Site;
-use hawser_tree::Item;
+use hawser_model::{Body, Content, Name, Special};
+use hawser_site::{Site, View};
+use hawser_tree::{Item, UNFINISHED_XATTR};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::task::block_in_place;
@@ -33,40 +34,77 @@ async fn send_archive(
     if !caller.is_administrator() {
         return Err(ADMINISTRATORS_ONLY.to_owned());
     }
-    let mut send = async |bytes: Vec<u8>| {
-        stream.write_all(&frame(&Ok::<_, String>(Response::Bytes(bytes, 0)))).await.map_err(text)
-    };
-    let (node, mut sent, mut damaged) = (serving(node)?, HashSet::new(), Vec::new());
+    let (node, mut sent) = (serving(node)?, HashSet::new());
     let (unsent, rows) = node.unsent(Purpose::Rescue).await?;
+    let mut archive = Archive { stream, site: &node.site, rows: &rows, damaged: Vec::new() };
     let with_ancestors = unsent.iter().flat_map(|path| (1..=path.len()).map(|length| &path[..length]));
     for path in with_ancestors.filter(|path| sent.insert(*path)).collect::<Vec<_>>() {
         let item = block_in_place(|| Ok(rows.tree().stat(caller.resolve(&rows.tree(), path)?)?));
         let item: Item = item.map_err(|_: crate::access::PathError| {
             "the tree changed meanwhile\nhint: have people stop working, and run this again".to_owned()
         })?;
-        let withheld = block_in_place(|| rows.tree().withheld_version(&item));
+        let (whole, copies) =
+            block_in_place(|| rows.tree().if_broken_off(&item)).unwrap_or((Some(item), Vec::new()));
+        match whole {
+            Some(whole) => archive.add(path, whole).await?,
+            None => archive.remark(path, "it has had no whole version yet", false).await?,
+        }
+        for (name, copy) in copies {
+            let path = [&path[..path.len() - 1], &[name]].concat();
+            archive.remark(&path, "a program has not finished this", false).await?;
+            archive.add(&path, copy).await?;
+        }
+    }
+    archive.write(vec![0; 2 * TAR_BLOCK_BYTES]).await.map(|()| archive.damaged)
+}
+
+struct Archive<'a> {
+    stream: &'a mut UnixStream,
+    site: &'a Site,
+    rows: &'a View,
+    damaged: Vec<Vec<Name>>,
+}
+
+impl Archive<'_> {
+    async fn add(&mut self, path: &[Name], item: Item) -> Result<(), String> {
+        let withheld = block_in_place(|| self.rows.tree().withheld_version(&item));
         let Item { body, mtime, mut attrs, place, .. } = item;
         // Nothing withholds the imported file.
         if let Some(version) = withheld {
-            attrs = block_in_place(|| rows.tree().attrs_for_reuse(&version, attrs, place.parent));
+            attrs = block_in_place(|| self.rows.tree().attrs_for_reuse(&version, attrs, place.parent));
         }
-        if let Some(content) = body.bytes_apart()
-            && !is_readable(&node.site, content).await
+        if body == Body::Special(Special::Socket) {
+            return self.remark(path, "it is a socket, which no archive can hold", true).await;
+        } else if let Some(content) = body.bytes_apart()
+            && !is_readable(self.site, content).await
         {
-            damaged.push(path.to_vec());
-            continue;
+            self.damaged.push(path.to_vec());
+            return Ok(());
+        } else if attrs.xattrs.contains_key(UNFINISHED_XATTR) {
+            self.remark(path, "it was still growing, and may lack its end", false).await?;
         }
-        send(tar_header(path, &body, mtime, &attrs).map_err(text)?).await?;
-        let Some(content) = body.bytes_apart() else { continue };
+        self.write(tar_header(path, &body, mtime, &attrs).map_err(text)?).await?;
+        let Some(content) = body.bytes_apart() else { return Ok(()) };
         let mut offset = 0;
         while offset < content.size {
-            let bytes = node.site.read(content, offset, READ_BYTES).await.map_err(text)?;
+            let bytes = self.site.read(content, offset, READ_BYTES).await.map_err(text)?;
             offset += bytes.len() as u64;
-            send(bytes.into()).await?;
+            self.write(bytes.into()).await?;
         }
-        send(vec![0; (offset.next_multiple_of(TAR_BLOCK_BYTES as u64) - offset) as usize]).await?;
+        self.write(vec![0; (offset.next_multiple_of(TAR_BLOCK_BYTES as u64) - offset) as usize]).await
     }
-    send(vec![0; 2 * TAR_BLOCK_BYTES]).await.map(|()| damaged)
+
+    async fn remark(&mut self, path: &[Name], what: &str, is_left_out: bool) -> Result<(), String> {
+        self.send(Response::Remark { path: path.to_vec(), what: what.to_owned(), is_left_out }).await
+    }
+
+    async fn write(&mut self, bytes: Vec<u8>) -> Result<(), String> {
+        self.send(Response::Bytes(bytes, 0)).await
+    }
+
+    async fn send(&mut self, response: Response) -> Result<(), String> {
+        self.stream.write_all(&frame(&Ok::<_, String>(response))).await.map_err(text)
+    }
 }
 
 /// Reads a file through. Once its header has been sent, it can no longer be left out.

@@ -5,10 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::{Action, Attrs, Barriers, Lamport, ObjectId, Op, Origin, Passage, Place, Seen};
+use hawser_model::{
+    Action, Attrs, Barriers, Lamport, Name, ObjectId, Op, Origin, Passage, Place, Seen, Time,
+};
 
 use crate::shown::face::Face;
-use crate::{Fate, Item, Journal, Tree, UNFINISHED_XATTR, View};
+use crate::{Companion, Fate, Item, Journal, Tree, UNFINISHED_XATTR, View, attributed_name};
+
+type Copies = Vec<(Name, Item)>;
 
 /// What is to be saved again, each directory before what is in it, with the barriers that it was behind.
 pub struct Rescued(pub(crate) Vec<(Barriers, Face)>);
@@ -37,9 +41,16 @@ impl View<'_> {
         Rescued(faces.into_iter().map(|face| (self.barriers(face.place.parent), face)).collect())
     }
 
+    /// The database that `file` is a part of, and its logs. Neither is of use without the other.
+    pub fn whole_database(&self, file: &Item) -> Vec<Item> {
+        let database = self.database_of(&file.place).map_or_else(|| file.clone(), |(_, database)| database);
+        let logs = [Companion::Journal, Companion::Wal].map(|kind| self.companion_of(&database.place, kind));
+        logs.into_iter().flatten().chain([database]).collect()
+    }
+
     /// If a program is half-way through writing `file`, what [`Tree::seal_open_files`] would leave of it: the version that
-    /// has its name, if it has had a whole one, and the copies beside that.
-    pub fn if_broken_off(&self, file: &Item) -> Option<(Option<Item>, Vec<Item>)> {
+    /// has its name, if it has had a whole one, and the copies beside that, with theirs.
+    pub fn if_broken_off(&self, file: &Item) -> Option<(Option<Item>, Copies)> {
         let mut slots = self.record(file.seen.object).sketch?.slots.into_iter();
         let slot = slots.find(|slot| slot.now.as_ref().is_some_and(|now| now.ino == file.ino))?;
         let hold = slot.hold.as_ref()?;
@@ -64,10 +75,22 @@ impl View<'_> {
                 copies.retain(|it| {
                     it.body.bytes_apart().is_some() && whole.iter().all(|whole| whole.body != it.body)
                 });
-                Some((whole, copies))
+                Some((whole, self.name_as_unfinished(file, copies)?))
             }
             _ => None,
         }
+    }
+
+    fn name_as_unfinished(&self, file: &Item, copies: Vec<Item>) -> Option<Copies> {
+        let (at, mut named) = (self.locate(file.ino)?, Copies::new());
+        for copy in copies {
+            let mut names = (copy.mtime.parts().0..)
+                .map(|second| attributed_name(&at.name, "unfinished save", Time::from_parts(second, 0)));
+            let is_free =
+                |name: &Name| self.lookup(at.dir, name).is_err() && named.iter().all(|(it, _)| it != name);
+            named.push((names.find(is_free)?, copy));
+        }
+        Some(named)
     }
 }
 
