@@ -2,7 +2,7 @@
 //!
 //! A site that adopts another's state goes through them, and so takes none of that on the other's word.
 
-use hawser_model::{Entry, FleetChange, Lamport, SiteId, Succession};
+use hawser_model::{Entry, FleetChange, Lamport, SiteId, Succession, Tenure};
 use hawser_tree::storage::{Rows, Table, Txn, load};
 use hawser_tree::{Tree, View};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,12 @@ pub(crate) struct Deed {
     author: SiteId,
     lamport: Lamport,
     change: FleetChange,
+}
+
+impl Deed {
+    fn of(entry: &Entry) -> Option<Self> {
+        Some(Self { author: entry.id.origin.site, lamport: entry.lamport, change: entry.fleet.clone()? })
+    }
 }
 
 impl Charter {
@@ -84,11 +90,34 @@ impl Charter {
             .max()
     }
 
+    /// The retention that they set, in seconds. That of a primary which has been replaced is committed late, and
+    /// shortens no other: whoever set it has not agreed to lose what that other keeps.
+    fn retention(&self, view: &View) -> Option<u64> {
+        let (mut ruling, mut period) = (Tenure::first(view.genesis().primary.id), None);
+        for Deed { author, change, .. } in &self.0 {
+            match *change {
+                FleetChange::Succession(
+                    Succession::TakeOver { tenure, .. } | Succession::HandOver(tenure),
+                ) => ruling = ruling.max(tenure),
+                FleetChange::Retain { seconds } if *author == ruling.site => period = Some(seconds),
+                FleetChange::Retain { seconds } => period = period.max(Some(seconds)),
+                _ => {}
+            }
+        }
+        period
+    }
+
+    /// Likewise, once `entry` has been committed too.
+    pub fn retention_after(mut self, entry: &Entry, view: &View) -> Option<u64> {
+        self.0.extend(Deed::of(entry));
+        self.retention(view)
+    }
+
     /// Adds the next commit, if it is one of those.
     pub fn note_commit(txn: &mut Txn, sum: &mut Sum, entry: &Entry) {
         use FleetChange::*;
         let Some(
-            change @ (Admit(_)
+            Admit(_)
             | Succession(_)
             | Retire(_)
             | Rekey(..)
@@ -98,25 +127,22 @@ impl Charter {
             | Claim(_)
             | Runs(_)
             | Level(_)
-            | Rules(_)),
+            | Rules(_),
         ) = &entry.fleet
         else {
             return;
         };
         let mut charter = Self::load(txn);
-        charter.0.push(Deed { author: entry.id.origin.site, lamport: entry.lamport, change: change.clone() });
+        charter.0.extend(Deed::of(entry));
         sum.add(charter.addends().last());
         txn.put(Table::Meta, KEY, &charter);
     }
 
     /// Makes it this site's. What the site knows besides still holds, since it holds those entries.
     pub fn adopt(&self, tree: &mut Tree) {
-        tree.set_retention(None);
+        tree.set_retention(self.retention(&tree.view()));
         for Deed { author, lamport, change } in &self.0 {
             crate::office::note(tree, *author, *lamport, change);
-            if let FleetChange::Retain { seconds } = change {
-                tree.set_retention(Some(*seconds));
-            }
         }
         tree.txn().put(Table::Meta, KEY, self);
     }

@@ -25,6 +25,7 @@ pub(crate) use ages::Ages;
 pub use ages::Now;
 pub use frontier::Frontier;
 
+use crate::charter::Charter;
 use crate::log::segment::{Commits, Entries, Reader};
 
 use crate::writer::Writer;
@@ -286,7 +287,9 @@ pub(crate) fn note_commit(tree: &mut Tree, writer: &mut Writer, entry: &Entry) {
         {
             writer.head.founded = writer.head.lamport;
         }
-        Some(FleetChange::Retain { seconds }) => tree.set_retention(Some(seconds)),
+        Some(FleetChange::Retain { .. }) => {
+            tree.set_retention(Charter::load(tree.rows()).retention_after(entry, &tree.view()))
+        }
         Some(FleetChange::Acknowledge { csn, chain }) => {
             let mut agreed = Agreed::load(tree.rows());
             agreed.acknowledged.insert(entry.id.origin.site, Point { csn, chain: Chain(chain) });
