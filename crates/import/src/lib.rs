@@ -11,6 +11,7 @@ mod directory;
 mod handle;
 mod header;
 mod memory;
+mod mending;
 mod mirror;
 mod packer;
 mod report;

@@ -9,7 +9,7 @@ use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use hawser_content::Saved;
+use hawser_content::{Purpose, Saved};
 use hawser_model::{AttrChange, Attrs, Body, Content, Name, Time};
 use hawser_tree::{At, Call, Ino, Item, RenameMode, Save, attributed_name};
 
@@ -19,6 +19,7 @@ use super::walk::os_name;
 use super::{Mode, Pass};
 use crate::directory::Steady;
 use crate::handle::Handle;
+use crate::mending::needs_mending;
 use crate::report::Finding;
 use crate::{Error, packer};
 
@@ -40,11 +41,21 @@ impl Pass {
             (it.inode, it.mtime, &it.attrs) == (thing.inode, thing.mtime, &thing.attrs)
                 && it.inode.changed.is_some()
         });
-        if is_untouched && self.mirror.mode != Mode::Compare {
+        let mends = match known.as_ref().filter(|_| self.applies()) {
+            Some(known) => self
+                .shown(known)?
+                .is_some_and(|it| it.body == known.body && needs_mending(&self.site, &it.body)),
+            None => false,
+        };
+        if is_untouched && !mends && self.mirror.mode != Mode::Compare {
             return Ok(());
         }
         thing.twin = known.as_ref().and_then(|it| it.twin.clone());
         let saved = self.read(&mut thing, known.as_ref(), is_untouched, handle)?;
+        if let Some(saved) = saved.as_ref().filter(|_| mends) {
+            tokio::runtime::Handle::current()
+                .block_on(self.site.secure_all(&[saved.content], Purpose::Save))?;
+        }
         let shown = self.shown(known.as_ref().unwrap_or(&thing))?;
         let is_edited = known.as_ref().is_none_or(|it| it.body != thing.body);
         if let Some(known) = known.as_ref().filter(|_| is_untouched && is_edited) {
@@ -99,9 +110,10 @@ impl Pass {
         path: &Path,
         mut thing: Thing,
         known: Option<Thing>,
+        effect: Effect,
     ) -> Result<Thing, Error> {
         thing.twin = known.as_ref().and_then(|it| it.twin.clone());
-        let (mut step, is_new) = (Step::new(path, &thing), known.is_none());
+        let (mut step, is_new) = (Step { effect, ..Step::new(path, &thing) }, known.is_none());
         match (self.shown(known.as_ref().unwrap_or(&thing))?, known) {
             (None, None) => {
                 self.add(&mut step, &thing)?;
@@ -149,6 +161,7 @@ impl Pass {
                     // Where case is ignored, another spelling is in use by the thing itself.
                     let mode =
                         if self.lookup(&to).is_some() { RenameMode::Replace } else { RenameMode::NoReplace };
+                    self.close_for_move(&mut step, known, thing, &shown)?;
                     step.calls.push(Call::Rename {
                         from,
                         to: to.clone(),
@@ -227,7 +240,7 @@ impl Pass {
         let Some(known) = self.memory.get(id)?.filter(|_| self.applies()) else { return Ok(()) };
         let shown = self.shown(&known)?.filter(|it| it.mtime != mtime && it.ino != Ino::ROOT);
         let calls = Vec::from_iter(shown.and_then(|it| set(it.ino, vec![AttrChange::Mtime(mtime)])));
-        self.push(Step { calls, effect: Effect::Dated, ..Step::new(path, &Thing { mtime, ..known }) })
+        self.push(Step { calls, effect: Effect::Uncounted, ..Step::new(path, &Thing { mtime, ..known }) })
     }
 
     /// Notes the names that only the tree has in `directory`.
@@ -352,7 +365,7 @@ impl Pass {
     }
 }
 
-fn set(ino: Ino, changes: Vec<AttrChange>) -> Option<Call> {
+pub(super) fn set(ino: Ino, changes: Vec<AttrChange>) -> Option<Call> {
     (!changes.is_empty()).then_some(Call::SetAttrs { ino, changes, atime: None })
 }
 

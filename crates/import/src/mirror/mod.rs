@@ -7,6 +7,7 @@
 
 mod memory;
 mod merge;
+mod opening;
 mod steps;
 mod walk;
 
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use self::memory::Memory;
+use self::opening::Openings;
 use self::steps::Step;
 use crate::report::{Extent, Finding, Ledger};
 use crate::{Error, Progress};
@@ -79,6 +81,7 @@ struct Pass {
     moved: HashSet<u64>,
     /// In a dry run: what would have been removed or moved from its place by now.
     gone: HashSet<Ino>,
+    openings: Openings,
     caller: mpsc::Sender<Message>,
 }
 
@@ -97,8 +100,9 @@ pub async fn mirror<F: Future<Output = HashSet<Ino>>>(
     let pass = tokio::task::spawn_blocking(move || {
         let source = walk::Source::open(&mirror.source, &data)?;
         let (memory, above) = (Memory::open(&data, &mirror)?, Attrs::new(0o755, owner.0, owner.1));
-        let (ledger, queue, moved, gone) = Default::default();
-        let mut pass = Pass { site: own_site, mirror, above, memory, ledger, queue, moved, gone, caller };
+        let (ledger, queue, moved, gone, openings) = Default::default();
+        let mut pass =
+            Pass { site: own_site, mirror, above, memory, ledger, queue, moved, gone, openings, caller };
         let outcome = walk::walk(&source, &mut pass).and(pass.memory.sync());
         let _ = pass.caller.blocking_send(Message::Progress(pass.ledger.close()));
         outcome
@@ -141,6 +145,7 @@ impl Pass {
 
     /// The memory stays as it is, so the next pass tries again.
     fn leave_out(&mut self, path: &Path, reason: impl Display) {
+        self.openings.outdated.push(path.to_owned());
         self.note(path, Finding::Short(Extent::Whole, reason.to_string()));
     }
 }

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use hawser_content::{Purpose, Saved};
 use hawser_model::{Attrs, Body, Place};
 use hawser_replica::{Command, Refusal, Reply};
-use hawser_tree::{At, Call, CallError, Companion, Imported, Ino, Item, Plan, Protection, Shipment};
+use hawser_tree::{At, Call, CallError, Companion, Imported, Ino, Item, Plan, Protection, Reader, Shipment};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -38,7 +38,8 @@ pub(super) enum Effect {
     Conflict,
     Moved,
     Removed,
-    Dated,
+    /// A directory gets its time, or rights for the time being.
+    Uncounted,
 }
 
 /// All that one thing needs.
@@ -155,11 +156,23 @@ impl Pass {
         Ok((dir, missing))
     }
 
+    /// A side that another site has saved beside the source's version is not that, even once it is the only one left.
     fn twin(&self, thing: &Thing) -> Option<Item> {
-        let (rows, (object, _)) = (self.site.view(), thing.twin.as_ref()?);
+        let (rows, (object, name)) = (self.site.view(), thing.twin.as_ref()?);
         let view = rows.tree();
         let sides = view.inodes_of(*object).into_iter().filter_map(|ino| view.stat(ino).ok());
-        sides.min_by_key(|side| (side.body != thing.body, side.is_copy))
+        let is_made_from_it = |side: &Item| {
+            let seen = view.base_of_draft(side.seen).unwrap_or(side.seen);
+            view.object(*object).is_none_or(|it| it.branches.len() == 1)
+                || view.versions(seen, Reader { uid: 0, groups: &[] }).any(|it| it.version.body == thing.body)
+        };
+        let may_be_it = |side: &Item| {
+            side.body == thing.body
+                || !side.is_copy
+                    && (Some(&side.place.name) == name.as_ref().or(thing.place.as_ref().map(|(_, it)| it))
+                        || is_made_from_it(side))
+        };
+        sides.filter(may_be_it).min_by_key(|side| (side.body != thing.body, side.is_copy))
     }
 
     fn its_like_at(&self, thing: &Thing, at: &At) -> Option<Item> {
@@ -351,7 +364,7 @@ impl Pass {
             ),
             Effect::Moved => (&mut counts.mirrored.moved, "to move here"),
             Effect::Removed => (&mut counts.mirrored.removed, "to remove"),
-            Effect::Dated => (&mut 0, ""),
+            Effect::Uncounted => (&mut 0, ""),
         };
         *count += u64::from(changes_tree);
         counts.bytes += if changes_tree { bytes } else { 0 };

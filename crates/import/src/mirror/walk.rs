@@ -15,6 +15,7 @@ use hawser_model::{Body, Content, ContentId, Name, NameRules, Time};
 use hawser_tree::Companion;
 
 use super::memory::{SourceInode, TOP, Thing};
+use super::steps::Effect;
 use super::{Mode, Pass};
 use crate::directory::{self, Bounds, Steady};
 use crate::handle::Handle;
@@ -66,10 +67,7 @@ pub(super) fn walk(source: &Source, pass: &mut Pass) -> Result<(), Error> {
     let mut walk = Walk { source, pass, rules, unlisted, missing, missing_here, undated };
     let (path, known) = (Path::new(""), walk.pass.memory.get(TOP)?);
     let top = Thing { id: TOP, ..walk.describe(path, None, &source.top)? };
-    if known.as_ref().is_some_and(|it| identity(it) != identity(&top))
-        && !walk.pass.memory.within(TOP)?.is_empty()
-        && walk.remnants(TOP, &source.top)?.next().is_none()
-    {
+    if known.as_ref().is_some_and(|it| identity(it) != identity(&top)) && walk.is_unfamiliar()? {
         return Err(Error::OtherSource);
     }
     walk.enter(path, top, known)?;
@@ -78,10 +76,13 @@ pub(super) fn walk(source: &Source, pass: &mut Pass) -> Result<(), Error> {
         walk.pass.excuse(&path, outcome)?;
     }
     walk.pass.flush()?;
-    for (id, path) in walk.missing {
-        walk.pass.remove(&path, id)?;
+    for (id, path) in &walk.missing {
+        walk.pass.remove(path, *id)?;
     }
     walk.pass.flush()?;
+    // One whose move has failed is still there.
+    walk.pass.openings.outdated.extend(walk.missing.into_values());
+    walk.pass.open_directories()?;
     walk.undated.into_iter().try_for_each(|(path, id, time)| walk.pass.date(&path, id, time))?;
     walk.pass.flush()
 }
@@ -156,7 +157,12 @@ impl Walk<'_> {
         // Its time is remembered only once it has been set.
         let mtime = known.as_ref().map_or(Time::from_parts(0, 1), |it| it.mtime);
         let undated = (mtime != thing.mtime).then(|| (path.to_owned(), thing.id, thing.mtime));
-        let thing = self.pass.merge_directory(path, Thing { mtime, ..thing }, known)?;
+        let (attrs, mut thing) = (thing.attrs.clone(), Thing { mtime, ..thing });
+        let effect = match &known {
+            Some(known) if self.pass.put_off_opening(path, &mut thing, known)? => Effect::Uncounted,
+            _ => Effect::Changed,
+        };
+        let thing = Thing { attrs, ..self.pass.merge_directory(path, thing, known, effect)? };
         self.undated.extend(undated);
         self.unlisted.push((path.to_owned(), thing));
         Ok(())
@@ -209,6 +215,29 @@ impl Walk<'_> {
 
     fn key(&self, name: &[u8]) -> Vec<u8> {
         self.rules.key(name).into_owned()
+    }
+
+    /// Whether the source has none of the remembered names, or none of the remembered files. A directory's name proves
+    /// little, since every disk may have a `lost+found`.
+    fn is_unfamiliar(&self) -> Result<bool, Error> {
+        let (memory, mut pending, mut had_files) = (&self.pass.memory, vec![(PathBuf::new(), TOP)], false);
+        if self.remnants(TOP, &self.source.top)?.next().is_none() {
+            return Ok(!memory.within(TOP)?.is_empty());
+        }
+        while let Some((directory, id)) = pending.pop() {
+            for known in memory.within(id)? {
+                let path = directory.join(os_name(&known).unwrap_or_default());
+                if known.body.is_directory() {
+                    pending.push((path, known.id));
+                } else if self.source.reach(&path).is_ok() {
+                    return Ok(false);
+                } else {
+                    had_files = true;
+                }
+            }
+            self.pass.show_progress()?;
+        }
+        Ok(had_files)
     }
 
     /// For each name of the remembered directory `id` that `handle` has too, whether it has the same number and time.

@@ -23,6 +23,7 @@ use tokio::sync::{mpsc, oneshot};
 use self::finish::Described;
 pub(crate) use self::waiting::{LOG_MAGIC, may_be_log};
 use crate::memory::{Directories, Originals};
+use crate::mending::needs_mending;
 use crate::report::{Extent, Finding};
 use crate::{Error, attributes, join};
 
@@ -149,13 +150,17 @@ impl Packer {
                 && item.attrs.same_access(&parcel.attrs)
                 && !self.originals.has(&parcel.path)
         });
-        if let Some(item) = alike.as_ref().filter(|_| !self.is_archive) {
+        let mends = alike.as_ref().is_some_and(|item| needs_mending(&self.site, &item.body));
+        if let Some(item) = alike.as_ref().filter(|_| !self.is_archive && !mends) {
             return self.keep(parcel, item);
         }
         let store = |reader| store(&self.site, reader, &mut self.buffer, || self.sender.is_closed());
         match open().map_err(Error::Source).and_then(store) {
             Ok(saved) if saved.content.size == size => match (alike, Body::File(saved.content)) {
-                (Some(item), body) if item.body == body => self.keep(parcel, &item),
+                (Some(item), body) if item.body == body => {
+                    self.batch.saved.extend(mends.then_some(saved));
+                    self.keep(parcel, &item)
+                }
                 (_, body) => self.pack(Parcel { body, saved: Some(saved), ..parcel }),
             },
             Ok(_) => self.leave_out(&parcel.path, "it was cut short, or changed while it was read"),
