@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use hawser_content::{Blob, Pin, Purpose};
@@ -16,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::{block_in_place, yield_now};
 
-use crate::early::Early;
+use crate::early::{Early, Spares};
 use crate::notes::Note;
 use crate::part::{self, Reader, Record};
 use crate::{Error, Progress};
@@ -36,7 +37,10 @@ struct Incoming {
 
 /// Keeps the blobs of files that a run has begun from being reclaimed, so that the next can finish them.
 #[derive(Default)]
-pub struct Unfinished(Mutex<BTreeMap<Seen, Vec<Pin>>>);
+pub struct Unfinished {
+    pins: Mutex<BTreeMap<Seen, Vec<Pin>>>,
+    spares: Spares,
+}
 
 struct Applier<'a> {
     site: &'a Site,
@@ -80,49 +84,65 @@ pub async fn apply(
         is_early,
     };
     for path in &paths {
-        let name = path.file_name().expect("it was listed").to_owned();
-        if done.contains(&name) {
+        let mark = block_in_place(|| part::fingerprint(path));
+        if mark.as_ref().is_some_and(|mark| done.contains(mark)) {
             progress.send_modify(|progress| progress.resumed_parts += 1);
             continue;
         }
-        let read = applier.read(path).await;
-        // All that came before a fault is sound.
-        match read.and(applier.flush(path).await) {
-            Ok(()) => progress.send_modify(|progress| progress.parts += 1),
-            Err(error @ (Error::Damaged(..) | Error::Foreign(_) | Error::Io(..))) => {
-                progress.send_modify(|progress| progress.fail(error))
-            }
-            Err(error) => return Err(error),
-        }
-        early.set(path, std::mem::take(&mut applier.is_early))?;
+        let is_early = applier.take_in(path, None).await?;
+        block_in_place(|| unfinished.spares.set(path, is_early, notes));
+        block_in_place(|| early.set(path, is_early))?;
         // Parts after a bad one may have needed it, so they are read again next time.
         if progress.borrow().failures == 0 && applier.broken.is_empty() {
-            done.insert(name);
+            done.extend(mark);
             block_in_place(|| site.content().sync())?;
-            note.save(&done)?;
+            block_in_place(|| note.save(&done))?;
         }
     }
-    block_in_place(|| applier.report_what_is_lacking());
-    for (bundle, number) in early.take_due(&paths)? {
-        let advice = "apply its disk again, and those after it";
-        progress
-            .send_modify(|it| it.fail(format!("part {number} of bundle {bundle} came too early: {advice}")));
+    let mut due = BTreeSet::from_iter(paths.iter().filter_map(|path| early.due_after(path)));
+    while let Some(place) = due.pop_first() {
+        let Some((path, spare)) = unfinished.spares.take(&place) else {
+            let ((bundle, number), advice) = (place, "apply its disk again, and those after it");
+            progress.send_modify(|it| {
+                it.fail(format!("part {number} of bundle {bundle} came too early: {advice}"))
+            });
+            continue;
+        };
+        let is_early = applier.take_in(&path, Some(spare)).await?;
+        block_in_place(|| early.set(&path, is_early))?;
+        progress.send_modify(|progress| progress.goes_on &= !part::is_last(&path));
+        due.extend(early.due_after(&path));
     }
-    note.discard();
-    Ok(())
+    block_in_place(|| applier.report_what_is_lacking());
+    block_in_place(|| note.discard())
 }
 
 impl Drop for Applier<'_> {
     fn drop(&mut self) {
         self.set_file_aside();
         let rows = self.site.view();
-        self.unfinished.0.lock().retain(|seen, _| !rows.tree().is_readable(*seen));
+        self.unfinished.pins.lock().retain(|seen, _| !rows.tree().is_readable(*seen));
     }
 }
 
 impl Applier<'_> {
-    async fn read(&mut self, path: &Path) -> Result<(), Error> {
-        let (mut reader, label) = block_in_place(|| Reader::open(path))?;
+    /// Takes in the part at `path`, or its `spare`. Returns whether it needs what has not come yet.
+    async fn take_in(&mut self, path: &Path, spare: Option<File>) -> Result<bool, Error> {
+        let read = self.read(path, spare).await;
+        // All that came before a fault is sound.
+        match read.and(self.flush(path).await) {
+            Ok(()) => self.progress.send_modify(|progress| progress.parts += 1),
+            Err(error @ (Error::Damaged(..) | Error::Foreign(_) | Error::Io(..))) => {
+                self.progress.send_modify(|progress| progress.fail(error))
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(std::mem::take(&mut self.is_early))
+    }
+
+    async fn read(&mut self, path: &Path, spare: Option<File>) -> Result<(), Error> {
+        let open = || spare.map_or_else(|| Reader::open(path), |spare| Reader::of(spare, path));
+        let (mut reader, label) = block_in_place(open)?;
         if label.fleet != self.site.fresh().await.tree().genesis().fleet {
             return Err(Error::Foreign(path.to_owned()));
         }
@@ -243,7 +263,7 @@ impl Applier<'_> {
 
     fn set_file_aside(&mut self) {
         if let Some(Incoming { seen, pins, .. }) = self.file.take() {
-            self.unfinished.0.lock().entry(seen).or_default().extend(pins);
+            self.unfinished.pins.lock().entry(seen).or_default().extend(pins);
         }
     }
 

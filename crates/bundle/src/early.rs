@@ -1,16 +1,62 @@
-//! Parts that were applied before those that they need. **Whoever then applies the part before one is told to go back to it,**
-//! since every disk has been used by then, and a file is still lacking.
+//! Parts that were applied before those that they need. **A run that applies the part before one does not succeed without it,**
+//! since every disk may have been used by then. It takes the node's spare copy, or else asks for the disk again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::Seek;
 use std::path::{Path, PathBuf};
+
+use parking_lot::Mutex;
+use rustix::fs::{Mode, OFlags};
 
 use crate::notes::Note;
 use crate::{Error, part};
 
+/// Spare copies take at most one part in so many of the disk's free room.
+const SHARE_OF_ROOM: u64 = 16;
+
+/// A part's bundle and number.
+type Place = (String, u64);
+
+/// Copies of the last bundle's early parts, with the paths that they had. They have no names, and so go with the process.
+#[derive(Default)]
+pub(crate) struct Spares(Mutex<BTreeMap<Place, (PathBuf, File)>>);
+
+impl Spares {
+    /// Keeps a copy in `dir` of a part that has just been read, if it is early and there is room.
+    pub fn set(&self, path: &Path, is_early: bool, dir: &Path) {
+        let Some(place) = part::place(path).map(|(bundle, number, _)| (bundle, number)) else { return };
+        let mut spares = self.0.lock();
+        spares.retain(|other, _| other.0 == place.0 && *other != place);
+        let copy = || {
+            let (mut part, disk) =
+                (part::Reader::open(path).ok()?.0.into_file(), rustix::fs::statvfs(dir).ok()?);
+            let files = spares.values().map(|(_, file)| file).chain([&part]);
+            let bytes = files.map(|file| Some(file.metadata().ok()?.len())).sum::<Option<u64>>()?;
+            if bytes > disk.f_bavail * disk.f_frsize / SHARE_OF_ROOM {
+                return None;
+            }
+            let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+            let mut copy = File::from(rustix::fs::open(dir, flags, Mode::RUSR).ok()?);
+            part.rewind()
+                .and_then(|()| std::io::copy(&mut part, &mut copy))
+                .and_then(|_| copy.rewind())
+                .ok()?;
+            Some(copy)
+        };
+        if is_early && let Some(copy) = copy() {
+            spares.insert(place, (path.to_owned(), copy));
+        }
+    }
+
+    pub fn take(&self, place: &Place) -> Option<(PathBuf, File)> {
+        self.0.lock().remove(place)
+    }
+}
+
 pub(crate) struct Early {
     note: Note,
-    /// Each by its bundle and its number.
-    parts: BTreeSet<(String, u64)>,
+    parts: BTreeSet<Place>,
 }
 
 impl Early {
@@ -18,21 +64,17 @@ impl Early {
         Self { parts: note.load().unwrap_or_default(), note }
     }
 
-    /// Records how the latest reading of a part has ended. Whoever applies a bundle's first part begins it anew.
+    /// Records how the latest reading of a part has ended.
     pub fn set(&mut self, path: &Path, is_early: bool) -> Result<(), Error> {
         let Some(part) = part::place(path).map(|(bundle, number, _)| (bundle, number)) else { return Ok(()) };
-        let before = self.parts.clone();
-        self.parts.retain(|other| *other != part && (other.0 != part.0 || part.1 > 0));
-        self.parts.extend(is_early.then_some(part));
-        if self.parts == before { Ok(()) } else { self.note.save(&self.parts) }
+        let is_news = if is_early { self.parts.insert(part) } else { self.parts.remove(&part) };
+        if is_news { self.note.save(&self.parts) } else { Ok(()) }
     }
 
-    /// Takes out those whose turn has come, now that `applied` are done.
-    pub fn take_due(&mut self, applied: &[PathBuf]) -> Result<Vec<(String, u64)>, Error> {
-        let places = applied.iter().filter_map(|path| part::place(path));
-        let applied = BTreeSet::from_iter(places.map(|(bundle, number, _)| (bundle, number)));
-        let next = applied.iter().map(|(bundle, number)| (bundle.clone(), number.saturating_add(1)));
-        let due = Vec::from_iter(next.filter(|part| !applied.contains(part) && self.parts.remove(part)));
-        if due.is_empty() { Ok(due) } else { self.note.save(&self.parts).map(|()| due) }
+    /// The part after the one at `applied`, if that is early and its turn has now come.
+    pub fn due_after(&self, applied: &Path) -> Option<Place> {
+        let (bundle, number, _) = part::place(applied)?;
+        let next = (bundle.clone(), number.checked_add(1)?);
+        (self.parts.contains(&next) && !self.parts.contains(&(bundle, number))).then_some(next)
     }
 }

@@ -121,13 +121,12 @@ pub async fn export(
             block_in_place(|| part.finish(is_last))?;
             progress.send_modify(|progress| progress.parts += 1);
             if is_last {
-                note.discard();
-                return Ok(());
+                return block_in_place(|| note.discard());
             }
             exporter.cursor.next.number += 1;
             let Progress { failures, problems, .. } = progress.borrow().clone();
             exporter.cursor.failures = (failures, problems);
-            note.save(&exporter.cursor)?;
+            block_in_place(|| note.save(&exporter.cursor))?;
         }
     }
     Err(Error::MoreDisks)

@@ -1,8 +1,10 @@
 //! What a node remembers of an interrupted run. It is not on the removable disks, since those change.
 //!
-//! Losing a note costs only the work that it would have saved, or a reminder.
+//! Losing a note costs only the work that it would have saved, or a reminder. An old one that came back would have an
+//! export carry on with a bundle that has gone further, so each change is durable.
 
 use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use hawser_model::codec;
@@ -13,6 +15,7 @@ use crate::{Error, at};
 
 pub(crate) struct Note {
     path: PathBuf,
+    /// Its directory.
     lock: File,
 }
 
@@ -41,10 +44,20 @@ impl Note {
     pub fn save(&self, note: &impl Serialize) -> Result<(), Error> {
         let (mut bytes, new) = (codec::encode(note), self.path.with_extension("new"));
         bytes.extend(*blake3::hash(&bytes).as_bytes());
-        fs::write(&new, bytes).and_then(|()| fs::rename(&new, &self.path)).map_err(at(&self.path))
+        let replace = || {
+            let mut file = File::create(&new)?;
+            file.write_all(&bytes)?;
+            file.sync_all()?;
+            fs::rename(&new, &self.path)?;
+            self.lock.sync_all()
+        };
+        replace().map_err(at(&self.path))
     }
 
-    pub fn discard(self) {
-        let _ = fs::remove_file(&self.path);
+    pub fn discard(self) -> Result<(), Error> {
+        match fs::remove_file(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            removed => removed.and_then(|()| self.lock.sync_all()).map_err(at(&self.path)),
+        }
     }
 }

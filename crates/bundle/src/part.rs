@@ -7,8 +7,10 @@
 //! Each checksum covers the one before, so a record cannot go missing unnoticed either. A part gets its
 //! name only once it is whole and durable, and is small enough to lose, to write again, and for FAT32.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{BufReader, BufWriter, ErrorKind, Read, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use hawser_content::Blob;
@@ -83,6 +85,17 @@ pub(crate) fn gather(dirs: &[PathBuf]) -> Result<Vec<PathBuf>, Error> {
 pub(crate) fn place(path: &Path) -> Option<(String, u64, bool)> {
     let (bundle, rest) = path.file_stem()?.to_str()?.split_once('-')?;
     Some((bundle.to_owned(), rest.trim_end_matches(LAST).parse().ok()?, rest.ends_with(LAST)))
+}
+
+/// Tells a part from others of its name. An export that breaks off just after a part writes that number again, and
+/// begins it at the same place, but may end it elsewhere.
+pub(crate) fn fingerprint(path: &Path) -> Option<OsString> {
+    let file = Reader::open(path).ok()?.0.into_file();
+    // That takes in the last checksum.
+    let mut end = [0; 16];
+    let offset = file.metadata().ok()?.len().checked_sub(end.len() as u64)?;
+    file.read_exact_at(&mut end, offset).ok()?;
+    Some(format!("{} {:x}", path.file_name()?.display(), u128::from_be_bytes(end)).into())
 }
 
 /// Reports the parts that are missing between those in `paths`, and whether others come before or after them.
@@ -191,12 +204,21 @@ impl Reader {
         }
         let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let file = rustix::fs::open(path, flags, Mode::empty()).map_err(|error| at(path)(error.into()))?;
-        let file = BufReader::with_capacity(BUFFER_BYTES, File::from(file));
+        Self::of(file.into(), path)
+    }
+
+    /// For the part that was at `path`.
+    pub fn of(file: File, path: &Path) -> Result<(Self, Label), Error> {
+        let file = BufReader::with_capacity(BUFFER_BYTES, file);
         let mut reader = Self { file, path: path.to_owned(), checksum: Checksum::default(), bytes: 0 };
         match reader.next()? {
             Some(Record::Label(label)) => Ok((reader, label)),
             _ => Err(reader.damaged("has no label")),
         }
+    }
+
+    pub fn into_file(self) -> File {
+        self.file.into_inner()
     }
 
     /// `None` at its end.
