@@ -25,7 +25,7 @@ pub enum Error {
     #[error(
         "{0} is not a Hawser data directory\nhint: make one with `hawser init` or `hawser join`. If it has been \
          wiped, get a token for its site with `hawser invite`, and join again at the same address, with --rebuild \
-         if the site has no other node"
+         if the site has no other node. If the command that was making it has been interrupted, run that again"
     )]
     NotPrepared(PathBuf),
     /// Only `hawser upgrade` converts.

@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use hawser_model::{Founding, Genesis, NodeId, SiteId, Tenure, codec};
+use hawser_site::{CONTENT_DIR, LOG_DIR, ROWS_DIR};
 use hawser_trust::Credentials;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -26,6 +27,8 @@ const NAMES: &str = "names";
 const NEIGHBOURS: &str = "neighbours";
 /// It is kept with the packs, so that a directory whose volume is not mounted does not pass for a copy.
 const PLACE: &str = "content/place";
+/// It is made before all else, and goes once the directory is a node or a seed.
+const PREPARING: &str = "being-prepared";
 const SET_ASIDE: &str = "set-aside-";
 
 /// What a node is told when it is made. It changes at a reset, and when the node gets new keys or another address.
@@ -55,23 +58,35 @@ pub(crate) struct Home {
 }
 
 impl Home {
-    /// Takes a directory that has nothing in it, making it if need be.
+    /// Takes a directory that has nothing in it, or only what an interrupted preparation has left. It is made if need be.
     pub(crate) fn create(dir: &Path) -> Result<Self, Error> {
         fs::create_dir_all(dir).map_err(at(dir))?;
-        let is_empty = || entries(dir).map(|names| names.is_empty());
-        let home = if is_empty()? { Self::lock(dir)? } else { return Err(Error::NotEmpty(dir.to_owned())) };
-        if !is_empty()? {
-            return Err(Error::NotEmpty(dir.to_owned()));
-        }
+        let home = require_unused(dir).and_then(|()| Self::lock(dir))?;
+        require_unused(dir)?;
+        home.clear()?;
+        File::create(dir.join(PREPARING)).and_then(|_| home.handle.sync_all()).map_err(at(dir))?;
         format::stamp(dir)?;
         home.handle.sync_all().map_err(at(dir))?;
         Ok(home)
     }
 
+    /// From now on [`Self::create`] refuses the directory, whatever it may come to lack.
+    pub(crate) fn end_preparation(&self) -> Result<(), Error> {
+        let mark = self.dir.join(PREPARING);
+        if !mark.exists() {
+            return Ok(());
+        }
+        fs::remove_file(&mark).and_then(|()| self.handle.sync_all()).map_err(at(&mark))
+    }
+
     /// Takes a directory that was prepared, in the format that this program reads.
     pub(crate) fn open(dir: &Path) -> Result<Self, Error> {
         let home = Self::lock(dir)?;
-        require_servable(&home.dir).map(|()| home)
+        require_servable(&home.dir)?;
+        if is_prepared(dir) {
+            home.end_preparation()?;
+        }
+        Ok(home)
     }
 
     fn lock(dir: &Path) -> Result<Self, Error> {
@@ -103,7 +118,7 @@ impl Home {
 
     pub(crate) fn set_identity(&self, identity: &Identity) -> Result<(), Error> {
         self.handle.set_permissions(Permissions::from_mode(0o711)).map_err(at(&self.dir))?;
-        self.write(IDENTITY, identity)
+        self.write(IDENTITY, identity).and_then(|()| self.end_preparation())
     }
 
     /// `None` if they are not known, or the file is damaged. The node can run without.
@@ -155,7 +170,7 @@ impl Home {
     /// Whether a backup has been put back over any of the content since [`Self::note_place`].
     pub(crate) fn is_restored_in_place(&self) -> bool {
         let noted = fs::metadata(self.dir.join(PLACE)).and_then(|place| place.modified());
-        noted.is_ok_and(|noted| has_file_put_back(&self.dir.join(hawser_site::CONTENT_DIR), noted))
+        noted.is_ok_and(|noted| has_file_put_back(&self.dir.join(CONTENT_DIR), noted))
     }
 
     pub(crate) fn note_place(&self) -> Result<(), Error> {
@@ -171,7 +186,7 @@ impl Home {
 
     /// What no copy keeps: the inode number and the time of birth of the directory with the packs.
     fn place(&self) -> Option<(u64, Option<SystemTime>)> {
-        let content = fs::metadata(self.dir.join(hawser_site::CONTENT_DIR)).ok()?;
+        let content = fs::metadata(self.dir.join(CONTENT_DIR)).ok()?;
         Some((content.ino(), content.created().ok()))
     }
 
@@ -195,12 +210,18 @@ impl Home {
 
     /// Undoes a preparation that has failed half-way, so that it can be tried again.
     pub(crate) fn abandon(self, existed: bool) {
-        for path in entries(&self.dir).unwrap_or_default().into_iter().map(|name| self.dir.join(name)) {
-            let _ = fs::remove_dir_all(&path).or_else(|_| fs::remove_file(&path));
-        }
+        let _ = self.clear();
         if !existed {
             let _ = fs::remove_dir(&self.dir);
         }
+    }
+
+    fn clear(&self) -> Result<(), Error> {
+        let mut names = entries(&self.dir)?;
+        names.sort_by_key(|name| name == PREPARING);
+        names.into_iter().map(|name| self.dir.join(name)).try_for_each(|path| {
+            fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).map_err(at(&path))
+        })
     }
 
     /// Durably and atomically.
@@ -218,6 +239,18 @@ impl Home {
         };
         replace().map_err(at(&path))
     }
+}
+
+fn require_unused(dir: &Path) -> Result<(), Error> {
+    let made = [PREPARING, format::FILE, NAMES, ROWS_DIR, CONTENT_DIR, LOG_DIR, hawser_seed::MANIFEST];
+    let is_made = |name: &String| {
+        made.contains(&name.as_str())
+            || name.strip_suffix(".next").is_some_and(|it| [NAMES, IDENTITY].contains(&it))
+    };
+    let names = entries(dir)?;
+    let is_unused =
+        names.is_empty() || names.iter().any(|name| name == PREPARING) && names.iter().all(is_made);
+    if is_unused { Ok(()) } else { Err(Error::NotEmpty(dir.to_owned())) }
 }
 
 /// Refuses all but a data directory in a format that this program reads.
@@ -273,6 +306,21 @@ fn entries(dir: &Path) -> Result<Vec<String>, Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_what_an_interrupted_preparation_has_left_is_cleared() {
+        let dir = tempfile::tempdir().unwrap();
+        let (dir, rows, photo) = (dir.path(), dir.path().join(ROWS_DIR), dir.path().join("photo"));
+        drop(Home::create(dir).unwrap());
+        [&rows, &photo].iter().for_each(|path| fs::write(path, "bytes").unwrap());
+        assert!(matches!(Home::create(dir), Err(Error::NotEmpty(_))));
+        fs::remove_file(photo).unwrap();
+        let home = Home::create(dir).unwrap();
+        assert!(!rows.exists());
+        home.end_preparation().unwrap();
+        drop(home);
+        assert!(matches!(Home::create(dir), Err(Error::NotEmpty(_))));
+    }
 
     #[test]
     fn every_flipped_bit_and_lost_tail_is_noticed() {

@@ -129,7 +129,8 @@ pub fn seed(dir: &Path, to: &Path, copied: impl FnOnce()) -> Result<hawser_seed:
         drop(home);
         copied();
     });
-    Ok(made.inspect_err(|_| seed.abandon(existed))?)
+    let made = made.map_err(Error::from).and_then(|made| seed.end_preparation().map(|()| made));
+    made.inspect_err(|_| seed.abandon(existed))
 }
 
 /// Sets aside all that the node in `dir` has stored, and makes it a new, empty node of the same site.

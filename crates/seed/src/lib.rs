@@ -22,6 +22,7 @@ use hawser_tree::{Holding, Need, View};
 use rayon::prelude::*;
 
 use manifest::Manifest;
+pub use manifest::NAME as MANIFEST;
 
 /// Objects whose bytes one thread looks for at a time.
 const OBJECTS_PER_PAGE: usize = 4096;

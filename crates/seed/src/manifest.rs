@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 use crate::files::{self, at};
 
-const NAME: &str = "manifest";
+/// Of the file in a seed that lists the others.
+pub const NAME: &str = "manifest";
 
 /// Each path. A directory has no sum.
 #[derive(Serialize, Deserialize)]
