@@ -64,7 +64,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (680)
+## Fixed (694)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -88,8 +88,10 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [backup-of-edited-version-hides-file](backup-of-edited-version-hides-file.md): A file was out of sight when a later version became a backup, and was also saved over
 - [backup-of-running-node-commits-missing-bytes](backup-of-running-node-commits-missing-bytes.md): A backup that was copied from a running node called files committed that had no bytes
 - [backup-outside-tree-passes-for-reading](backup-outside-tree-passes-for-reading.md): An editor that first copies the file to a backup outside the tree, as LibreOffice does, saves over another site's version with no copy
+- [backup-restore-leaves-empty-files-and-succeeds](backup-restore-leaves-empty-files-and-succeeds.md): A restore into the mount left empty files, and succeeded
 - [backup-restore-stops-at-lost-and-found](backup-restore-stops-at-lost-and-found.md): A restore onto a new file system stopped at `lost+found`
 - [backup-restored-in-place-commits-missing-bytes](backup-restored-in-place-commits-missing-bytes.md): A backup of a running node that is restored in place calls files committed that have no bytes
+- [backup-restores-database-without-its-log](backup-restores-database-without-its-log.md): A database that was restored by its path lacked its commits
 - [bad-sector-stops-node](bad-sector-stops-node.md): One sector of a pack that could not be read kept a node from starting
 - [blank-sector-passes-for-torn-write](blank-sector-passes-for-torn-write.md): A lone node took a blank sector at the end of its log for a write that was cut short
 - [broken-recreation-undoes-earlier-save](broken-recreation-undoes-earlier-save.md): A refused save by delete and create put back an older version than the one it had deleted
@@ -107,6 +109,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [bundle-leaves-out-latest-saves](bundle-leaves-out-latest-saves.md): A bundle left out the latest saves without a word
 - [bundle-loses-file-between-disks](bundle-loses-file-between-disks.md): The start of a file was reclaimed between two disks of a bundle
 - [bundle-out-of-order-fails-silently](bundle-out-of-order-fails-silently.md): Disks that were applied out of order left a file out, with success
+- [bundle-repeats-part-number-after-power-loss](bundle-repeats-part-number-after-power-loss.md): A bundle that met a power cut never delivered some files
 - [bundle-resumed-lacks-changed-files](bundle-resumed-lacks-changed-files.md): A resumed export had a changed file's entry without its bytes
 - [bundle-since-leaves-out-incoming-files](bundle-since-leaves-out-incoming-files.md): `--since` with the number from `status` left out the very files that the site lacked
 - [bundle-since-leaves-out-missing-version](bundle-since-leaves-out-missing-version.md): A bundle made with `--since` did not bring a missing version
@@ -264,6 +267,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [import-opens-directory-it-leaves-out](import-opens-directory-it-leaves-out.md): A directory that an import left out was made 0755 for its files
 - [import-opens-hard-linked-file](import-opens-hard-linked-file.md): A hard link in a tar stream got the bytes of somebody else's file
 - [import-opens-what-precedes-its-directory](import-opens-what-precedes-its-directory.md): Files that an archive listed before their private directory were left in an open one
+- [import-over-lost-pack-mends-nothing](import-over-lost-pack-mends-nothing.md): Importing again over lost bytes mended nothing, and succeeded
 - [import-pairs-live-database-with-later-log](import-pairs-live-database-with-later-log.md): `import` put a live database beside a later log
 - [import-spills-private-directory](import-spills-private-directory.md): The private top of an import became root's and 0755
 - [import-stops-silently-at-zero-block](import-stops-silently-at-zero-block.md): An import ended with success at a block of zeros
@@ -279,6 +283,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [interrupted-backup-restore-leaves-half-a-file](interrupted-backup-restore-leaves-half-a-file.md): An interrupted restore left half a file under its name
 - [interrupted-going-back-leaves-file-set-aside](interrupted-going-back-leaves-file-set-aside.md): An interrupted going back leaves a file set aside for good
 - [interrupted-index-rebuild-loses-whole-file](interrupted-index-rebuild-loses-whole-file.md): A stop during a rebuild of the content index cost a damaged file all of its bytes
+- [interrupted-rebuild-cannot-be-run-again](interrupted-rebuild-cannot-be-run-again.md): An interrupted rebuild could not be run again
 - [interrupted-restore-leaves-no-trace-in-console](interrupted-restore-leaves-no-trace-in-console.md): A restore that was broken off left no record and no button
 - [keeping-both-takes-database-from-its-log](keeping-both-takes-database-from-its-log.md): Keeping both sides takes a database from its log
 - [keeping-copy-corrupts-open-database](keeping-copy-corrupts-open-database.md): Keeping the copy corrupts an open database
@@ -296,6 +301,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [large-mapping-undoes-another-nodes-save](large-mapping-undoes-another-nodes-save.md): A large mapping undid what another node had saved in the same page
 - [large-store-keeps-dead-blobs](large-store-keeps-dead-blobs.md): At 40 TB, a round of reclaiming would leave a fifth of the dead blobs
 - [last-contact-is-early-after-restart](last-contact-is-early-after-restart.md): The last contact was minutes early after a restart
+- [last-disk-first-succeeds-without-the-file](last-disk-first-succeeds-without-the-file.md): Disks applied as 3, 1, 2 ended in success without the file
 - [last-disk-out-of-order-succeeds](last-disk-out-of-order-succeeds.md): Disks applied as 1, 3, 2 ended in success without the file
 - [late-chmod-opens-anothers-file](late-chmod-opens-anothers-file.md): A late `chmod` opened the file that another user had put in its place
 - [late-chown-opens-old-bytes](late-chown-opens-old-bytes.md): A site that had not heard of an overwrite gave the old bytes away for good
@@ -351,8 +357,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [merging-drops-administrators-attributes](merging-drops-administrators-attributes.md): Merging dropped one side's `trusted.` and `security.` attributes
 - [merging-drops-attributes](merging-drops-attributes.md): Merging equal files or directories dropped one side's extended attributes
 - [merging-large-folders-stalls-sites](merging-large-folders-stalls-sites.md): Merging two large folders stopped all saves
+- [mirror-empties-tree-for-disk-with-lost-and-found](mirror-empties-tree-for-disk-with-lost-and-found.md): A wrong disk with `lost+found` emptied the mirrored tree
 - [mirror-moves-database-from-its-log](mirror-moves-database-from-its-log.md): A mirror moved an open database away from its log
+- [mirror-opens-folder-before-removing-its-secrets](mirror-opens-folder-before-removing-its-secrets.md): A mirror opened a folder before it had removed the secrets
 - [mirror-puts-database-beside-anothers-log](mirror-puts-database-beside-anothers-log.md): A mirror put a database beside the log of another
+- [mirror-saves-into-another-sites-conflict-copy](mirror-saves-into-another-sites-conflict-copy.md): A mirror saved into a vessel's conflict copy
 - [mirror-saves-two-files-into-one](mirror-saves-two-files-into-one.md): A mirror saved two of the source's files into one
 - [missing-fork-leaves-no-version](missing-fork-leaves-no-version.md): If a vessel settles a conflict and is lost before its bytes arrive, no version of the file is shown
 - [mistyped-level-beside-module-silences-errors](mistyped-level-beside-module-silences-errors.md): A mistyped log level still silenced errors beside a module
@@ -412,6 +421,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [one-site-makes-needless-copy](one-site-makes-needless-copy.md): Two programs at one site make a conflict copy, though no other site has changed the file meanwhile
 - [open-copy-is-published-early](open-copy-is-published-early.md): What a program has written to a conflict copy can reach other sites while it is still open
 - [open-deleted-file-loses-its-bytes](open-deleted-file-loses-its-bytes.md): Reads of an open file failed once it was deleted, if its node lacked the bytes
+- [open-file-grows-past-quota-after-move](open-file-grows-past-quota-after-move.md): An open file passed a quota by being moved
 - [open-file-has-no-history](open-file-has-no-history.md): A file that was open for writing had no history
 - [open-file-moves-past-quota](open-file-moves-past-quota.md): A file that was renamed before its close got past a folder's quota
 - [open-file-withholds-its-save](open-file-withholds-its-save.md): A close did not reach other sites while a duplicate of its descriptor stayed open
@@ -514,7 +524,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rescue-exposes-private-files](rescue-exposes-private-files.md): The rescue at a retired site opened private files
 - [rescue-leaves-out-file-renamed-meanwhile](rescue-leaves-out-file-renamed-meanwhile.md): A rescue leaves out a file that is renamed meanwhile
 - [rescue-leaves-out-names](rescue-leaves-out-names.md): The rescue at a retired site left out renames, empty files and directories
+- [rescue-passes-over-devices-and-sockets](rescue-passes-over-devices-and-sockets.md): A rescue left out devices and sockets in silence
 - [rescue-skips-what-the-lost-primary-had](rescue-skips-what-the-lost-primary-had.md): A rescue left out a save that only a lost primary had received
+- [rescue-takes-half-a-rewrite-for-the-file](rescue-takes-half-a-rewrite-for-the-file.md): A rescue had half a rewrite in place of the saved file
 - [rescue-takes-log-without-its-database](rescue-takes-log-without-its-database.md): A rescue takes a database's log without the database
 - [reset-empties-primary-after-handover](reset-empties-primary-after-handover.md): `reset` emptied the primary's only node after a handover
 - [reset-founds-a-second-site](reset-founds-a-second-site.md): `reset` founded a second site on a guess
@@ -552,6 +564,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-swaps-locked-database](restore-swaps-locked-database.md): `restore --version` replaced a database in the middle of a transaction
 - [restored-bucket-node-starts-in-outage](restored-bucket-node-starts-in-outage.md): A node that was restored while its bucket was down lost old files
 - [restored-folder-brings-back-stale-log](restored-folder-brings-back-stale-log.md): Restoring a deleted folder brought an old log back with its newer database
+- [restored-folder-loses-its-quota](restored-folder-loses-its-quota.md): A restored folder had lost its quota
 - [restored-former-primary-never-rejoins](restored-former-primary-never-rejoins.md): A restored former primary never rejoined
 - [restored-half-passes-for-whole](restored-half-passes-for-whole.md): A restored half of a file passes for whole
 - [restored-preview-brings-deleted-file-back](restored-preview-brings-deleted-file-back.md): A site that was restored with a preview brought the file back after it had been deleted
@@ -584,6 +597,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [return-to-removed-directory-stalls-saves](return-to-removed-directory-stalls-saves.md): A vessel's return to a removed directory stalled the office's saves
 - [returning-node-bars-recovered-site](returning-node-bars-recovered-site.md): A node that a recovered site never knew stopped it for good
 - [returning-node-misses-samba-editor](returning-node-misses-samba-editor.md): An editor behind Samba replaced a version that it never saw, through a node that was down when it read the file
+- [returning-primary-shortens-retention](returning-primary-shortens-retention.md): A returning primary shortened the retention
 - [revived-directory-respells-another](revived-directory-respells-another.md): A revived directory changes the spelling of the one that it merges with
 - [revived-version-called-committed](revived-version-called-committed.md): A version that the primary lacked was called committed
 - [revoked-site-signs-entries-in-a-bundle](revoked-site-signs-entries-in-a-bundle.md): A stolen node's changes got in through a bundle, after its keys were revoked

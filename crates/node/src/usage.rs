@@ -145,13 +145,17 @@ impl Node {
             QuotaFor::User(uid) => vec![Rule::Quota(Account::User(uid), limit)],
             QuotaFor::Folder(path) => {
                 let view = rows.tree();
-                let members = view.members_of(folder_at(&view, &path)?).map_err(|error| error.to_string())?;
-                // Folders that have merged may each have had a quota.
-                let (old, mut limit) = (HashMap::<_, _>::from_iter(view.quotas()), limit);
-                let accounts = members.iter().map(|(seen, _)| (Account::Folder(seen.object), limit.take()));
-                let changed =
-                    accounts.filter(|(account, limit)| limit.is_some() || old.contains_key(account));
-                changed.map(|(account, limit)| Rule::Quota(account, limit)).collect()
+                let dir = folder_at(&view, &path)?;
+                let members = view.members_of(dir).map_err(|error| error.to_string())?;
+                let own =
+                    members.first().filter(|_| limit.is_some()).map(|(seen, _)| Account::Folder(seen.object));
+                // Folders that have merged may each have had a quota, and so may those whose place it has.
+                let holds_here =
+                    |it: &Account| matches!(it, Account::Folder(it) if view.under_quota_of(*it) == Some(dir));
+                let old = view.quotas().into_iter().map(|(account, _)| account);
+                let lifted =
+                    old.filter(|it| holds_here(it) && Some(*it) != own).map(|it| Rule::Quota(it, None));
+                own.map(|it| Rule::Quota(it, limit)).into_iter().chain(lifted).collect()
             }
         };
         self.rule(rules).await

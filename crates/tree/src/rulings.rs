@@ -3,12 +3,12 @@
 //! On each subject the rule with the latest timestamp holds, in whatever order they arrive. So none waits for a commit, and
 //! a vessel can pause its own link at sea.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::{Account, Lamport, LinkRules, Rule, SiteId};
+use hawser_model::{Account, Lamport, LinkRules, ObjectId, Rule, SiteId};
 
 use crate::storage::{Rows, Table, decode_row, load};
-use crate::{Tree, View};
+use crate::{Ino, Tree, View};
 
 const EDITION_KEY: &[u8] = b"edition";
 const PREFIX: &[u8] = b"ruling";
@@ -26,6 +26,23 @@ impl View<'_> {
         let quota =
             |rule| if let Rule::Quota(account, limit) = rule { Some((account, limit?)) } else { None };
         self.rulings().filter_map(quota).collect()
+    }
+
+    /// The directory that the quota of `folder` holds for. Once that has been deleted, it is whichever has its place,
+    /// so that only an administrator ends a quota.
+    pub fn under_quota_of(&self, mut folder: ObjectId) -> Option<Ino> {
+        let (mut names, mut passed) = (Vec::new(), BTreeSet::new());
+        while passed.insert(folder) {
+            if let Some(&shown) = self.inodes_of(folder).first() {
+                let enter =
+                    |dir, name| Some(self.lookup(dir, name).ok().filter(|it| it.body.is_directory())?.ino);
+                return names.iter().rev().try_fold(shown, enter);
+            }
+            let place = self.places_of(folder).pop()?;
+            folder = place.parent;
+            names.push(place.name);
+        }
+        None
     }
 
     /// For each member whose link has any.

@@ -43,6 +43,8 @@ pub(super) struct Books {
     /// Those have some, if only for a folder that is not shown just now.
     has_quotas: bool,
     quotas: HashMap<Account, Quota>,
+    /// The deleted folders that have a quota, each with the directory that had its place at the count.
+    heirs: Vec<(ObjectId, Option<Ino>)>,
     growing: HashMap<Ino, Growth>,
     /// Since when a count has been wanted, and none has ended.
     waiting_since: Option<Instant>,
@@ -57,11 +59,20 @@ pub trait Growing: Send + Sync {
 /// A file that is open here, or was at the last count.
 struct Growth {
     open: Weak<dyn Growing>,
-    accounts: Vec<Account>,
     size: u64,
 }
 
+impl Growth {
+    fn size_now(&self) -> u64 {
+        self.size.min(self.open.upgrade().and_then(|open| open.size_at_rest()).unwrap_or(u64::MAX))
+    }
+}
+
 impl Books {
+    fn has_same_heirs(&self, rows: &View) -> bool {
+        self.heirs.iter().all(|(folder, heir)| rows.tree().under_quota_of(*folder) == *heir)
+    }
+
     fn has_room(&self, accounts: &[Account], bytes: u64) -> bool {
         let mut quotas = accounts.iter().filter_map(|account| self.quotas.get(account));
         bytes == 0
@@ -85,9 +96,9 @@ impl Books {
     fn grow(&mut self, rows: &View, file: &Item, size: u64, open: Weak<dyn Growing>) -> bool {
         let mut growth = match self.growing.remove(&file.ino) {
             Some(growth) => Growth { open, ..growth },
-            None => Growth { open, accounts: accounts_of(rows, file), size: size_of(file) },
+            None => Growth { open, size: size_of(file) },
         };
-        let fits = self.spend(&growth.accounts, size.saturating_sub(growth.size));
+        let fits = self.spend(&accounts_of(rows, file), size.saturating_sub(growth.size));
         growth.size = if fits { growth.size.max(size) } else { growth.size };
         self.growing.insert(file.ino, growth);
         fits
@@ -104,7 +115,12 @@ impl Books {
             Some((account, Quota { limit_bytes, used_bytes, admitted_bytes: 0 }))
         };
         self.has_quotas = !view.quotas().is_empty();
-        self.quotas = view.quotas().into_iter().filter_map(quota).collect();
+        self.quotas = limits(rows).into_iter().filter_map(quota).collect();
+        let heir = |(account, _)| match account {
+            Account::Folder(it) if view.inodes_of(it).is_empty() => Some((it, view.under_quota_of(it))),
+            _ => None,
+        };
+        self.heirs = view.quotas().into_iter().filter_map(heir).collect();
         (self.edition, self.waiting_since) = (edition_of_rules(rows), None);
         for ino in closed {
             if self.growing.get(ino).is_some_and(|growth| growth.open.strong_count() == 0) {
@@ -112,15 +128,31 @@ impl Books {
             }
         }
         for (ino, mut growth) in std::mem::take(&mut self.growing) {
-            let at_rest = growth.open.upgrade().and_then(|open| open.size_at_rest());
-            growth.size = growth.size.min(at_rest.unwrap_or(u64::MAX));
+            growth.size = growth.size_now();
             if let Some(file) = view.stat(ino).ok().filter(|file| size_of(file) < growth.size) {
-                let accounts = accounts_of(rows, &file);
-                self.charge(&accounts, growth.size - size_of(&file));
-                self.growing.insert(ino, Growth { accounts, ..growth });
+                self.charge(&accounts_of(rows, &file), growth.size - size_of(&file));
+                self.growing.insert(ino, growth);
             }
         }
     }
+}
+
+/// The quotas, with those of deleted folders passed on to the directories that have their places.
+fn limits(rows: &View) -> HashMap<Account, u64> {
+    let (view, mut limits) = (rows.tree(), HashMap::new());
+    for (account, limit) in view.quotas() {
+        match account {
+            Account::Folder(folder) if view.inodes_of(folder).is_empty() => {
+                if let Some(heir) =
+                    view.under_quota_of(folder).and_then(|dir| members_of(rows, dir).first().copied())
+                {
+                    limits.entry(Account::Folder(heir)).or_insert(limit);
+                }
+            }
+            _ => drop(limits.insert(account, limit)),
+        }
+    }
+    limits
 }
 
 fn size_of(file: &Item) -> u64 {
@@ -131,11 +163,14 @@ fn members_of(rows: &View, dir: Ino) -> Vec<ObjectId> {
     rows.tree().members_of(dir).into_iter().flatten().map(|(seen, _)| seen.object).collect()
 }
 
+fn upwards(rows: &View, from: Option<Ino>) -> impl Iterator<Item = Ino> {
+    let view = rows.tree();
+    std::iter::successors(from, move |ino| Some(view.locate(*ino)?.dir))
+}
+
 /// Of `dir`, and of every folder above it.
 fn accounts_over(rows: &View, dir: Option<Ino>) -> Vec<Account> {
-    let view = rows.tree();
-    let upwards = std::iter::successors(dir, |dir| Some(view.locate(*dir)?.dir));
-    upwards.flat_map(|dir| members_of(rows, dir)).map(Account::Folder).collect()
+    upwards(rows, dir).flat_map(|dir| members_of(rows, dir)).map(Account::Folder).collect()
 }
 
 fn accounts_of(rows: &View, file: &Item) -> Vec<Account> {
@@ -161,7 +196,7 @@ impl Site {
         size: u64,
         open: Weak<dyn Growing>,
     ) -> Result<(), OverQuota> {
-        self.admit_to_books(|books| books.grow(&self.view(), file, size, open.clone())).await
+        self.admit_to_books(Some(file.ino), |books| books.grow(&self.view(), file, size, open.clone())).await
     }
 
     /// Lets `moved` go from one directory to another, in the place of whatever is `replaced` there.
@@ -173,27 +208,49 @@ impl Site {
     ) -> Result<(), OverQuota> {
         let rows = self.view();
         let (left, mut entered) = (accounts_over(&rows, Some(from)), accounts_over(&rows, Some(to)));
-        let quotas = rows.tree().quotas();
-        entered.retain(|account| !left.contains(account) && quotas.iter().any(|(of, _)| of == account));
+        let quotas = limits(&rows);
+        entered.retain(|account| !left.contains(account) && quotas.contains_key(account));
         if entered.is_empty() {
             return Ok(());
         }
         let mut sizes = [0, 0];
         for (size, item) in sizes.iter_mut().zip([moved].into_iter().chain(replaced)) {
-            *size = size_of(item);
-            if item.body.is_directory() {
-                let (site, members) = (self.clone(), members_of(&rows, item.ino));
-                *size = blocking(move || site.with_sums(|sums, _| sums.beneath(&members))).await;
-            }
+            *size = self.weigh(item).await;
         }
-        self.admit_to_books(|books| books.spend(&entered, sizes[0].saturating_sub(sizes[1]))).await
+        self.admit_to_books(None, |books| books.spend(&entered, sizes[0].saturating_sub(sizes[1]))).await
+    }
+
+    /// The size of `item` and all beneath it, with the writes that have been admitted and not saved.
+    async fn weigh(&self, item: &Item) -> u64 {
+        let size = |(ino, it): (&Ino, &Growth)| (it.open.strong_count() > 0).then(|| (*ino, it.size_now()));
+        let open = HashMap::<_, _>::from_iter(self.0.census.books.lock().growing.iter().filter_map(size));
+        if !item.body.is_directory() {
+            return size_of(item).max(open.get(&item.ino).copied().unwrap_or(0));
+        }
+        let (site, top) = (self.clone(), item.ino);
+        let weigh = move |sums: &Sums, rows: &View| {
+            let within = open.iter().filter(|(file, _)| upwards(rows, Some(**file)).any(|dir| dir == top));
+            let unsaved =
+                within.filter_map(|(file, size)| size.checked_sub(size_of(&rows.tree().stat(*file).ok()?)));
+            unsaved.fold(sums.beneath(&members_of(rows, top)), u64::saturating_add)
+        };
+        blocking(move || site.with_sums(weigh)).await
     }
 
     /// Nothing is refused on old figures, so room that has just been freed can be used at once.
-    async fn admit_to_books(&self, fits: impl Fn(&mut Books) -> bool) -> Result<(), OverQuota> {
+    async fn admit_to_books(
+        &self,
+        file: Option<Ino>,
+        fits: impl Fn(&mut Books) -> bool,
+    ) -> Result<(), OverQuota> {
         let waited = {
             let mut books = self.0.census.books.lock();
-            if books.edition == edition_of_rules(&self.view()) && fits(&mut books) {
+            // Looking for each deleted folder would cost too much at every write.
+            let (rows, has_grown) = (self.view(), file.is_some_and(|file| books.growing.contains_key(&file)));
+            if books.edition == edition_of_rules(&rows)
+                && (has_grown || books.has_same_heirs(&rows))
+                && fits(&mut books)
+            {
                 return Ok(());
             }
             books.waiting_since.get_or_insert_with(Instant::now).elapsed()
