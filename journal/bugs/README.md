@@ -17,7 +17,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (44)
+## Open, and not reached (45)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
@@ -44,6 +44,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-gives-file-back-to-former-owner](restore-gives-file-back-to-former-owner.md): When root restores an earlier version, the file goes back to a user from whom it has been taken
 - [restore-leaves-out-file-just-moved-in](restore-leaves-out-file-just-moved-in.md): `restore` of a folder leaves out, in silence, a file that was moved in just before its delete
 - [restore-passes-over-short-lived-file](restore-passes-over-short-lived-file.md): A file that lived for under 2 s is not in the history, and `restore` brings back the one before it
+- [restored-folder-moves-away-from-its-quota](restored-folder-moves-away-from-its-quota.md): A restored folder that is moved leaves its quota behind
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
 - [samba-does-not-find-other-unicode-form](samba-does-not-find-other-unicode-form.md): A search through Samba misses a name in another Unicode form
 - [same-mode-again-splits-groups-folder](same-mode-again-splits-groups-folder.md): Giving a group's merged folder the mode that it has already splits it in two
