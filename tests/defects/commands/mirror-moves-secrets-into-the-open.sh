@@ -7,6 +7,7 @@
 . "$(dirname "$0")/../lib.sh"
 
 init_lone_node; must start_lone_node
+# shellcheck disable=SC2120
 pass() { timeout 60 "$HAWSER" import "$T/old" --to old --mirror --data "$D" "$@"; }
 must mkdir -p "$T"/old/{safe/bid,locked}
 must chmod 700 "$T"/old/{safe,locked}
