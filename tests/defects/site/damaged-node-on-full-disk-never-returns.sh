@@ -26,9 +26,14 @@ def one(number):
 list(concurrent.futures.ThreadPoolExecutor(8).map(one, range(250)))
 P
 free_mib() { df -BM --output=avail "$A" | tail -n 1 | tr -dc 0-9; }
+has_room() { [ "$(free_mib)" -gt 70 ]; }
 left=16; control && left=160
 scan=0
-while [ "$(free_mib)" -gt $left ]; do dd if=/dev/urandom of="$A/scans/$((scan++))" bs=8M count=1 iflag=fullblock conv=fsync status=none || break; done
+while [ "$(free_mib)" -gt $left ]; do
+    dd if=/dev/urandom of="$A/scans/$((scan++))" bs=8M count=1 iflag=fullblock conv=fsync status=none 2>"$T/refusal" && continue
+    grep -q 'No space left' "$T/refusal" && ! has_room && break
+    untried "a save failed with $(free_mib) MiB free: $(cat "$T/refusal")"
+done
 sleep 2
 
 must lab stop bergen-3
@@ -37,7 +42,6 @@ control || must fallocate -l "$(($(df -BM --output=avail "$disk" | tail -n 1 | t
 echo >>"$(data bergen-3)/rows/current"
 launch bergen-3
 must rm -r "$A/scans"
-has_room() { [ "$(free_mib)" -gt 70 ]; }
 must within 60 has_room
 within 35 on bergen-3 status && [ "$(timeout -s KILL 20 cat "$(mnt bergen-3)/note")" = hello ] && holds "the node serves again"
 grep -q 'No space left' "$(log bergen-3)" || untried "the node is slow for another reason"
