@@ -111,8 +111,11 @@ impl Face {
     }
 
     /// Whether the two, wanting one place, show as one thing.
+    ///
+    /// Namesakes in `Quarantine/` have come from different places, whose rights may have kept their people apart.
     pub fn merges_with(&self, other: &Self) -> bool {
         self.body == other.body
+            && self.place.parent != ObjectId::QUARANTINE
             && self.attrs.admits_the_same(&other.attrs)
             && self.attrs.xattrs.get(DEFAULT_ACL) == other.attrs.xattrs.get(DEFAULT_ACL)
             && (self.company(), self.kept) == (other.company(), other.kept)
