@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use hawser_model::{Action, Body, Entry, NodeId, SiteId, Time};
+use hawser_model::{Action, Body, Entry, NodeId, Op, SiteId, Time};
 use hawser_tree::{Call, Ino, Item};
 
 use super::{Checked, Promise::NoHalfWritten, ensure};
@@ -10,6 +10,14 @@ use crate::shown::{Node, describe};
 
 /// One state of a file. No two calls happen at the same time, so even empty files differ.
 type State = (Body, Time);
+
+/// Whether `op` makes a file that its own entry removes. No site may ever show that.
+pub fn is_only_history(entry: &Entry, op: &Op) -> bool {
+    let Action::Create { place, .. } = &op.action else { return false };
+    let removals = [Action::Delete { from: place.clone() }, Action::Absorb];
+    let mut own = entry.ops.iter().filter(|it| it.seen.object == op.seen.object);
+    own.next_back().is_some_and(|last| last.seen == op.seen && removals.contains(&last.action))
+}
 
 /// The files that one site has open.
 #[derive(Clone, Default)]
@@ -83,7 +91,7 @@ impl Holds {
 
     /// Checks an entry that the site has just sealed.
     pub fn check(&self, entry: &Entry) -> Checked {
-        for op in &entry.ops {
+        for op in entry.ops.iter().filter(|op| !is_only_history(entry, op)) {
             if let Action::Create { body, mtime, .. } | Action::Write { body, mtime, .. } = &op.action {
                 let secret = self.secret.contains(&(body.clone(), *mtime));
                 ensure!(

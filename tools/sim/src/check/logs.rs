@@ -1,11 +1,13 @@
 //! All sites hold parts of one log: the same entry under each name, and one order of commits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::{Action, Body, Csn, Entry, EntryId, ObjectId, Op, Origin, Seen, SiteId};
 use hawser_replica::{Chain, Log};
 
-use super::{Checked, Promise::OneOrder, ensure};
+use super::Promise::{NoHalfWritten, OneOrder};
+use super::holds::is_only_history;
+use super::{Checked, ensure};
 
 /// How much of the log one site holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -45,6 +47,8 @@ pub struct Archive {
     /// Every life of every site.
     pub origins: Vec<Origin>,
     entries: BTreeMap<EntryId, Entry>,
+    /// See [`is_only_history`].
+    only_history: BTreeSet<ObjectId>,
     /// Every order of commits, as a tree: for each node, and the entry committed after it, the next node.
     orders: BTreeMap<(usize, EntryId), usize>,
     /// How many nodes there were when the fleet last settled, and how many commits it had. An order that had
@@ -102,6 +106,15 @@ impl Archive {
             let first = self.entries.entry(entry.id).or_insert_with(|| entry.clone());
             ensure!(first == entry, OneOrder, "one name for two entries: {first:?} and {entry:?}");
             ensure!(entry.check().is_ok(), OneOrder, "{entry:?} is malformed: {:?}", entry.check());
+            for op in &entry.ops {
+                let may_show = op.action.may_revive() || matches!(op.action, Action::Write { .. });
+                ensure!(
+                    !(may_show && self.only_history.contains(&op.seen.object)),
+                    NoHalfWritten,
+                    "{op:?} shows what was only for the history"
+                );
+                self.only_history.extend(is_only_history(entry, op).then_some(op.seen.object));
+            }
         }
         if log.is_adopting() {
             return Ok(gained);
@@ -196,7 +209,8 @@ impl Archive {
 
     /// Every version that has been logged.
     pub fn versions(&self) -> impl Iterator<Item = (Seen, &Body)> {
-        self.entries.values().flat_map(|entry| &entry.ops).filter_map(version_made)
+        let ops = self.entries.values().flat_map(|entry| &entry.ops);
+        ops.filter_map(version_made).filter(|(seen, _)| !self.only_history.contains(&seen.object))
     }
 
     /// Every version that a primary has had forgotten.
