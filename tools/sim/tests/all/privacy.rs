@@ -211,7 +211,7 @@ fn what_a_restored_site_makes_again_is_not_opened_up_with_its_directory() {
     let stories = [
         (new.clone(), vec![rm("home/d/f"), rm("home/d/old")]),
         (new, vec![mv("home/d/f", "home/d/old"), write("home/d/old", "clean")]),
-        ([mv("home/d/old", "home/d/f")], vec![rm("home/d/f")]),
+        ([mv("home/d/old", "home/d/f")], vec![mv("home/d/f", "home/d/g"), rm("home/d/g")]),
     ];
     for (caught, cleaning) in stories {
         for opening in [chmod("home", 0o755), mv("home/d", "d")] {
