@@ -20,7 +20,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K2 | A backup outside the tree counts as reading | Fixed | `backup-outside-tree-passes-for-reading` |
 | K3 | One byte counts as reading | Fixed | `glance-passes-for-reading` |
 | K4 | An edit follows a backup's name, and is deleted unread | Open | No script |
-| K5 | Saves within 2 s count as one | Open | `restore-passes-over-short-lived-file` |
+| K5 | Saves within 2 s count as one | Fixed | `restore-passes-over-short-lived-file`. Quick saves that change only a part of a file can still count as one |
 | K6 | `wait` passes over files under the mount | Fixed | `wait-passes-over-files-under-mount`. Such files can still be saved there, and need an import |
 | K7 | A full disk gives up protected versions | Fixed | `filler-erases-roots-new-version`. For the removal within 2 s, [the journal](history-guarantee.md#three-gaps-that-reading-found) has a fix and names no test |
 | K8 | A user's own new versions give way to that user | Open | No script |

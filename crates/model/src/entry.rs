@@ -143,6 +143,7 @@ impl Entry {
             | Action::Overrule(_)
             | Action::Reinstate
             | Action::SavedAt(_)
+            | Action::SavedBy(_)
             | Action::CopiedBack
             | Action::NoteLoss { .. }
             | Action::Stored

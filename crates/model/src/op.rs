@@ -149,6 +149,8 @@ pub enum Action {
     SetAccess(AccessChange),
     /// The version's bytes cannot be had for now. It stays wanted, and [`Self::Stored`] ends this.
     Absent(Absence),
+    /// The version, made by this entry, was saved by this user and not by the entry's.
+    SavedBy(u32),
 }
 
 /// What an [`Action::Absent`] says. Each says more than the one before.

@@ -90,7 +90,11 @@ impl Changes {
                     || partners.contains(&id)
                     || parents.any(has_been_beneath)
                 {
-                    let by = Stamp { site: entry.id.origin.site, uid: entry.uid, seconds: time.parts().0 };
+                    let uid = match entry.ops.get(index + 1).map(|next| &next.action) {
+                        Some(Action::SavedBy(saver)) => *saver,
+                        _ => entry.uid,
+                    };
+                    let by = Stamp { site: entry.id.origin.site, uid, seconds: time.parts().0 };
                     let order = (entry.lamport, entry.id.origin, index);
                     list.push((commit_of(entry.id), Change { order, by, seen: op.seen, what }));
                 }
@@ -163,7 +167,7 @@ impl Departures {
         let rules = view.genesis().names;
         let shown = dirs.iter().flat_map(|dir| view.inodes_of(*dir)).flat_map(|dir| view.lookup(dir, name));
         let shown = shown.flat_map(|item| view.members_of(item.ino)).flatten().map(|(seen, _)| seen.object);
-        let deleted = dirs.iter().flat_map(|dir| view.remains(*dir, Some(name))).map(|it| it.seen.object);
+        let deleted = dirs.iter().flat_map(|dir| view.restorable(*dir, Some(name))).map(|it| it.seen.object);
         let is_there = |place: &Place| dirs.contains(&place.parent) && rules.same(&place.name, name);
         let moved = self.0.iter().filter(|(_, places)| places.iter().any(is_there)).map(|(id, _)| *id);
         shown.chain(deleted).chain(moved).collect()

@@ -272,6 +272,15 @@ pub fn apply(
             branch.trail.iter_mut().for_each(|trail| trail.has_strayed = false);
             Ok(Outcome::Applied)
         }
+        Action::SavedBy(uid) => {
+            let Arrival { origin, lamport, .. } = context.arrival;
+            if (branch.head.id, branch.head.id.origin, branch.head.lamport)
+                == (op.seen.version, origin, lamport)
+            {
+                branch.head.by.uid = *uid;
+            }
+            Ok(Outcome::Applied)
+        }
         Action::Claim { apart } => {
             if branch.head.id == seen.version.id {
                 (branch.head.claim, branch.head.apart) = (context.arrival.lamport, *apart);

@@ -87,6 +87,34 @@ pub struct Remains {
     pub by: Stamp,
 }
 
+/// Where something that has been deleted is listed.
+#[derive(Clone, Copy)]
+enum Index {
+    OnceShown,
+    /// It was removed by the entry that made it, and has no bearing on what any site shows. One name may have very many.
+    OnlyHistory,
+}
+
+impl Index {
+    fn of(Branch { head, dismissed, .. }: &Branch) -> Self {
+        let at_once = dismissed.is_some_and(|it| (it.lamport, it.by.site) == (head.lamport, head.by.site));
+        if at_once && head.depth == 0 { Self::OnlyHistory } else { Self::OnceShown }
+    }
+
+    /// Its table, and what begins its rows there.
+    fn place(self) -> (Table, &'static [u8]) {
+        match self {
+            Self::OnceShown => (Table::Deleted, b""),
+            Self::OnlyHistory => (Table::Meta, b"only history"),
+        }
+    }
+
+    fn row(self, key: &Key) -> (Table, Key) {
+        let (table, start) = self.place();
+        (table, Key::new().bytes(start).bytes(key.as_ref()))
+    }
+}
+
 impl Remains {
     /// Sorts what was deleted later after what was deleted earlier, whatever the clocks said.
     pub fn order(&self) -> impl Ord + use<> {
@@ -177,24 +205,34 @@ impl View<'_> {
     /// What has been deleted from a directory object: all of it, or what had one name. A conflict copy
     /// counts under the name that it was a copy of. A delete that is still a draft does not count yet.
     pub fn remains(&self, dir: ObjectId, name: Option<&Name>) -> impl Iterator<Item = Remains> {
-        self.deleted(dir, name, |_, branch| branch.is_missing())
+        self.deleted(Index::OnceShown, dir, name, |_, branch| branch.is_missing())
     }
 
     /// Those, and the files whose delete has lost to a version that has yet to land. Nothing is shown of them either.
+    /// Then the saves that were deleted or replaced before they were logged.
     pub fn restorable(&self, dir: ObjectId, name: Option<&Name>) -> impl Iterator<Item = Remains> {
-        self.deleted(dir, name, |head, branch| branch.is_missing() || self.shown_after(head).is_none())
+        let counts = |head, branch: &Branch| branch.is_missing() || self.shown_after(head).is_none();
+        self.deleted(Index::OnceShown, dir, name, counts).chain(self.deleted(
+            Index::OnlyHistory,
+            dir,
+            name,
+            counts,
+        ))
     }
 
     /// `counts` is asked about each branch that has outlived its delete.
     fn deleted(
         &self,
+        index: Index,
         dir: ObjectId,
         name: Option<&Name>,
         counts: impl Fn(Seen, &Branch) -> bool + Copy,
     ) -> impl Iterator<Item = Remains> {
         let rules = self.header.names;
         let prefix = name.map_or_else(|| Key::of(dir), |name| place_prefix(rules, dir, name));
-        self.rows.scan(Table::Deleted, prefix.as_ref(), prefix.as_ref()).flat_map(move |(key, _)| {
+        let ((table, prefix), start) = (index.row(&prefix), index.place().1.len());
+        self.rows.scan(table, prefix.as_ref(), prefix.as_ref()).flat_map(move |(key, _)| {
+            let key = key[start..].to_vec();
             let name_and_object = Key::split_object(&key).1;
             let end = name_and_object.iter().position(|byte| *byte == 0).expect("a name is terminated");
             let object = Key::split_object(&name_and_object[end + 1..]).0;
@@ -259,18 +297,20 @@ impl Tree<'_> {
             return;
         }
         let rules = self.header.names;
-        let keys = |record: &Record| -> Vec<(Key, bool)> {
+        let keys = |record: &Record| -> Vec<((Table, Key), bool)> {
             let branches = record.object.iter().flat_map(|object| &object.branches);
             // Earlier releases kept no row while a newer version outlived the delete, so it is written again when that ends.
-            let row = |it: &Branch| (row_key(rules, id, it), it.removal().is_some() || it.is_missing());
+            let row = |it: &Branch| {
+                (Index::of(it).row(&row_key(rules, id, it)), it.removal().is_some() || it.is_missing())
+            };
             branches.filter(|it| it.dismissed.is_some()).map(row).collect()
         };
         let (was, is) = (keys(old), keys(new));
         let ended = was.iter().filter(|(key, _)| is.iter().all(|(other, _)| other != key));
-        ended.for_each(|(key, _)| self.txn.delete(Table::Deleted, key));
+        ended.for_each(|((table, key), _)| self.txn.delete(*table, key));
         is.iter()
             .filter(|row| !was.contains(row))
-            .for_each(|(key, _)| self.txn.put(Table::Deleted, key, &()));
+            .for_each(|((table, key), _)| self.txn.put(*table, key, &()));
     }
 }
 

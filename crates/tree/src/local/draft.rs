@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Journal;
 use super::edit::Edit;
+use super::last_save::LastSave;
 use super::stall::Vacated;
 use crate::local::sketch::{Before, Slot};
 use crate::shown::index::name_key;
@@ -61,6 +62,9 @@ pub(crate) struct Draft {
     /// When its last change was asked for, if it only deletes, or was waiting to be sealed when its site stopped.
     #[serde(with = "hawser_model::Added::<3218>")]
     pub dated: Option<Time>,
+    /// They are logged after the deletes of their earlier versions, which would else pass for their names' last holders.
+    #[serde(with = "hawser_model::Added::<3221>")]
+    pub last_saves: Vec<LastSave>,
 }
 
 /// Why drafts are edited.
@@ -171,6 +175,12 @@ impl View<'_> {
         !draft.is_in_doubt && !draft.objects.iter().any(is_masking)
     }
 
+    /// Whether a draft waits for no further step of a save, and may be sealed now.
+    fn only_lingers(&self, id: DraftId) -> bool {
+        let timer = self.draft(id).filter(|it| self.may_seal_early(it)).and_then(|draft| draft.timer);
+        timer.is_some_and(|it| it.vacated.is_none() && it.due_ms <= self.header.clock_ms + LINGER_MS)
+    }
+
     /// Upkeep touches no others, since a stuck draft that is changed meets its bug again.
     pub(super) fn sealable_drafts(&self) -> Vec<DraftId> {
         self.all_drafts().into_iter().filter(|(_, draft)| !draft.is_stuck).map(|(id, _)| id).collect()
@@ -253,6 +263,7 @@ impl Edit<'_, '_> {
             was_open: is_in_doubt && (change.is_some() || drafts.iter().any(|draft| draft.was_open)),
             behind: drafts.iter().flat_map(|draft| draft.behind.clone()).collect(),
             dated,
+            last_saves: drafts.iter().flat_map(|draft| draft.last_saves.clone()).collect(),
         };
         self.tree.put_draft(id, &draft);
         (id, is_due && !is_in_doubt)
@@ -274,7 +285,7 @@ impl Edit<'_, '_> {
         users.first().copied().filter(|_| !users.contains(&self.by.uid)).unwrap_or(self.by.uid)
     }
 
-    fn drafts(&self) -> BTreeSet<DraftId> {
+    pub fn drafts(&self) -> BTreeSet<DraftId> {
         self.records.iter().filter_map(|(_, record)| record.draft()).collect()
     }
 
@@ -375,17 +386,29 @@ impl Tree<'_> {
             slot.hold.is_none()
                 && faces.is_some_and(|(before, now)| now.seen == file.seen && before.seen != now.seen)
         };
-        let only_lingers = |id: &DraftId| {
-            let timer = view.draft(*id).filter(|it| view.may_seal_early(it)).and_then(|draft| draft.timer);
-            timer.is_some_and(|it| it.vacated.is_none() && it.due_ms <= self.header.clock_ms + LINGER_MS)
-        };
         let is_anothers = || record.draft().and_then(|id| view.draft(id)).is_some_and(|it| it.uid != uid);
         let slots = || record.sketch.iter().flat_map(|sketch| &sketch.slots);
         let becomes_backup = is_to_backup && slots().any(is_saved);
         // Sealing would make it another file, under the hands of the caller who moves it on.
         let moves_on = matches!(call, Call::Rename { .. }) && slots().any(Slot::is_renamed_to_backup);
         if (becomes_backup || is_anothers() && !moves_on)
-            && let Some(id) = record.draft().filter(only_lingers)
+            && let Some(id) = record.draft().filter(|id| view.only_lingers(*id))
+        {
+            self.seal_after_waiting(id, journal);
+        }
+    }
+
+    /// Seals a finished save that only lingers, before `call` does away with it, so that it is a version of its file.
+    /// A new file that is deleted may be a temporary one, and is [kept from other sites](super::last_save) instead.
+    pub(super) fn seal_before_ending(&mut self, uid: u32, call: &Call, journal: &mut dyn Journal) {
+        let view = self.view();
+        let Some(file) = view.file_ended_by(call).filter(|it| view.unlogged_save(it, uid).is_some()) else {
+            return;
+        };
+        let may_be_temporary = matches!(call, Call::Unlink(..)) && view.object(file.seen.object).is_none();
+        if !may_be_temporary
+            && !view.is_being_written(file.ino)
+            && let Some(id) = view.decoded(file.seen.object).draft().filter(|id| view.only_lingers(*id))
         {
             self.seal_after_waiting(id, journal);
         }

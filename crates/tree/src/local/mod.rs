@@ -13,6 +13,7 @@ mod draft;
 mod edit;
 mod hold;
 mod import;
+mod last_save;
 mod life;
 mod namespace;
 mod overtaken;
@@ -97,14 +98,18 @@ impl Tree<'_> {
         }
         self.close_missing_records(uid, call, journal);
         self.seal_lingering_save(uid, call, journal);
+        self.seal_before_ending(uid, call, journal);
         self.keep_removal_apart(uid, call, journal);
         self.guard_targets(uid, call, journal);
         self.keep_directories(uid, call, journal);
         self.hold_unseen(uid, call);
         let replaces = self.view().replaced_by(uid, call);
         let moved_directory = self.note_moved_directories(uid, call);
+        let last_save =
+            self.view().file_ended_by(call).and_then(|file| self.view().unlogged_save(&file, uid));
         let mut edit = Edit::new(self, uid);
         let ino = edit.dispatch(call)?;
+        edit.keep_for_history(call, last_save);
         if later_saves == LaterSaves::Dropped {
             edit.mark_unlinked();
         }

@@ -3,21 +3,44 @@
 //! Unless another site has changed one of its objects meanwhile, this changes nothing that is shown:
 //! the operations, put through the rules, give the faces that the draft already had.
 
-use hawser_model::{AccessChange, Action, AttrChange, Lamport, ObjectId, Op, Passage, Place, Seen};
+use hawser_model::{AccessChange, Action, AttrChange, Barriers, Lamport, ObjectId, Op, Passage, Place, Seen};
 use hawser_rules::is_backup_of;
 
 use super::claim::is_draft;
 use super::draft::Cause;
 use super::edit::Edit;
+use super::last_save::LastSave;
 use super::{Draft, Journal};
 use crate::local::sketch::{Before, Sketch, Slot};
 use crate::shown::face::{DRAFT, Face};
 use crate::tree::refresh_arrivals;
 use crate::view::Thing;
-use crate::{Branch, DraftId, Note, Tree};
+use crate::{Branch, DraftId, Note, Tree, View};
 
 /// An entry's date is at most this many seconds before it was logged, unless its site stood still between the two.
 pub const MAX_BACKDATING_S: i64 = 60;
+
+impl Slot {
+    /// The file as it was when it was removed, if it had been moved first, and not just out of a program's way.
+    fn moved_before_removal(&self) -> Option<&Face> {
+        let (before, last) = (self.shown_before()?, &self.vacancies.last()?.face);
+        let (from, to) = (&before.place, &last.place);
+        let is_passing = from.name != to.name
+            && (is_backup_of(&from.name, &to.name) || to.name.as_bytes().starts_with(b"."));
+        let is_plain = last.pinned_from.is_none() && self.backups.is_empty();
+        (self.now.is_none() && from != to && is_plain && !is_passing).then_some(last)
+    }
+}
+
+impl View<'_> {
+    /// For a move that has `left` those barriers.
+    fn passage_of(&self, left: &Barriers, from: &Place, to: &Place) -> Passage {
+        match from.parent == to.parent {
+            true => Passage::default(),
+            false => Passage { left: left.clone(), entered: self.barriers(to.parent) },
+        }
+    }
+}
 
 impl Tree<'_> {
     /// The date of an entry that is logged now, in seconds since 1970. A delete waits in case it is half of a save, and
@@ -55,7 +78,8 @@ impl Tree<'_> {
     }
 
     pub(super) fn seal_as_it_is(&mut self, id: DraftId, journal: &mut dyn Journal) {
-        let draft = self.take_draft(id);
+        let mut draft = self.take_draft(id);
+        let last_saves = std::mem::take(&mut draft.last_saves);
         if draft.is_in_doubt {
             self.note_repeats(&draft);
         }
@@ -95,7 +119,7 @@ impl Tree<'_> {
         }
         let slots = sealed.iter().flat_map(|(_, slots)| slots).map(|(slot, _)| slot);
         self.backdated = draft.dated;
-        self.log_by_user(uid, ops, slots, journal);
+        self.log_by_user(uid, ops, slots, last_saves, journal);
         self.backdated = None;
         if draft.is_in_doubt {
             self.note_arrivals(&draft.objects);
@@ -115,13 +139,21 @@ impl Tree<'_> {
         &mut self,
         uid: u32,
         mut ops: Vec<Op>,
-        slots: impl Iterator<Item = &'s Slot>,
+        slots: impl Iterator<Item = &'s Slot> + Clone,
+        last_saves: Vec<LastSave>,
         journal: &mut dyn Journal,
     ) {
-        let deleted = slots.filter(|slot| slot.now.is_none() && !slot.absorbed);
+        let deleted = slots.clone().filter(|slot| slot.now.is_none() && !slot.absorbed);
         let by_another =
             |slot: &Slot| Some((slot.shown_before()?.seen, slot.remover.filter(|remover| *remover != uid)?));
-        let others = Vec::from_iter(deleted.filter_map(by_another));
+        let mut others = Vec::from_iter(deleted.filter_map(by_another));
+        for last in last_saves {
+            let (remover, is_deleted) =
+                (last.remover, slots.clone().any(|slot| slot.was_deleted_with(&last)));
+            let buried = self.bury(last, is_deleted);
+            others.push((buried[0].seen, remover));
+            ops.extend(buried);
+        }
         let user_of = |op: &Op| others.iter().find(|(seen, _)| *seen == op.seen).map_or(uid, |(_, by)| *by);
         while let Some(user) = ops.first().map(user_of) {
             match ops.iter().position(|op| user_of(op) != user) {
@@ -137,8 +169,15 @@ impl Tree<'_> {
             match slot.shown_before() {
                 Some(before) if slot.absorbed => ops.push(Op { seen: before.seen, action: Action::Absorb }),
                 Some(before) => {
-                    ops.extend(self.view().concealment(before));
-                    ops.extend(Op::delete(before.seen, &before.place, &before.keepers));
+                    let (view, mut last) = (self.view(), before.clone());
+                    if let Some(Face { place, .. }) = slot.moved_before_removal() {
+                        let passage = view.passage_of(&slot.left, &before.place, place);
+                        let from = std::mem::replace(&mut last.place, place.clone());
+                        let action = Action::Move { from, to: place.clone(), pin: false, passage };
+                        ops.push(Op { seen: last.seen, action });
+                    }
+                    ops.extend(view.concealment(&last));
+                    ops.extend(Op::delete(last.seen, &last.place, &last.keepers));
                 }
                 None => {}
             }
@@ -167,10 +206,7 @@ impl Tree<'_> {
         // A copy first goes where it wanted to be and is then pinned, so that its record has that name.
         let wanted = Place { name: face.pinned_from.clone().unwrap_or(place.name.clone()), ..place.clone() };
         let moves_from = |from: Place| {
-            let passage = match from.parent == place.parent {
-                true => Passage::default(),
-                false => Passage { left: slot.left.clone(), entered: view.barriers(place.parent) },
-            };
+            let passage = view.passage_of(&slot.left, &from, &place);
             let to = if from == place { place.clone() } else { wanted.clone() };
             let pin = (to != place).then(|| Action::Move {
                 from: to.clone(),

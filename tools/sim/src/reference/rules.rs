@@ -209,6 +209,13 @@ impl Reference {
             }
             Action::Conceal(_) | Action::Confine(_) => Rule::Conceal,
             Action::SavedAt(_) | Action::CopiedBack => Rule::SavedAt,
+            Action::SavedBy(uid) => {
+                let made = &mut self.versions.get_mut(&seen.version).expect("found above").made;
+                if line.head == seen.version && (made.site, made.lamport) == (deed.site, deed.lamport) {
+                    made.uid = *uid;
+                }
+                Rule::Create
+            }
             Action::Forget => self.forget(*seen),
             Action::Lack { .. } => Rule::Lack,
             Action::Abandon => {

@@ -8,6 +8,7 @@ mod editors;
 mod fuzz;
 mod hubs;
 mod late;
+mod last_saves;
 mod locks;
 mod logs;
 mod missing;

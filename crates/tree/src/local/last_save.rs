@@ -1,0 +1,127 @@
+//! Saves that are deleted or replaced while they are still only in a draft.
+//!
+//! **They reach the history, and no other site ever shows them.** Each is logged as a file of its own, which one entry both
+//! makes and removes. Nobody has seen that file, so no concurrent change can bring it back, and it may be half-written.
+
+use hawser_model::{Action, ObjectId, Op, Place, Seen};
+use serde::{Deserialize, Serialize};
+
+use super::edit::Edit;
+use super::sketch::{LastClose, Slot};
+use crate::shown::face::Face;
+use crate::{
+    Call, Companion, Fate, Item, Overwrites, RenameMode, Tree, UNFINISHED_XATTR, View, is_lock_name,
+};
+
+/// A file as it was last saved, which the log lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LastSave {
+    face: Face,
+    /// The user who did away with it.
+    pub remover: u32,
+    /// By the barriers that it was behind then.
+    concealment: Option<Action>,
+}
+
+impl View<'_> {
+    /// The file of whose bytes `call` would leave nothing.
+    pub(super) fn file_ended_by(&self, call: &Call) -> Option<Item> {
+        match call {
+            Call::Unlink(at, _) | Call::Rename { to: at, mode: RenameMode::Replace, .. } => {
+                self.lookup(at.dir, &at.name).ok()
+            }
+            Call::Save(save) if save.overwrites == Overwrites::All => self.stat(save.ino).ok(),
+            _ => None,
+        }
+    }
+
+    /// Lock files, and what SQLite keeps beside a database, are nobody's work.
+    pub(super) fn unlogged_save(&self, file: &Item, remover: u32) -> Option<LastSave> {
+        let record = self.decoded(file.seen.object);
+        let mut slots = record.sketch.as_ref().filter(|it| it.draft.is_some())?.slots.iter();
+        let slot = slots.find(|slot| slot.now.as_ref().is_some_and(|now| now.seen == file.seen))?;
+        let face = self.as_last_saved(slot)?;
+        let is_companion = Companion::of(&face.place.name).is_some()
+            && (slot.hold.is_some() || self.database_of(&face.place).is_some());
+        let is_work = face.body.bytes_apart().is_some() && !is_companion && !is_lock_name(&face.place.name);
+        (is_work && slot.shown_before().is_none_or(|before| before.body != face.body)).then(|| LastSave {
+            concealment: self.concealment(&face).map(|op| op.action),
+            face,
+            remover,
+        })
+    }
+
+    fn as_last_saved(&self, slot: &Slot) -> Option<Face> {
+        let mut face = slot.now.clone()?;
+        let Some(hold) = &slot.hold else { return Some(face) };
+        match (hold.writing.fate, &hold.last_close) {
+            // A database that is in use is whole only together with its log.
+            (Fate::Dropped | Fate::Kept, _) => return slot.public(),
+            (Fate::SetAside, LastClose::None) if !hold.is_awaited() => return slot.public(),
+            (_, LastClose::Overwritten(closed)) => {
+                face.attrs = face.attrs.no_wider_than(&self.attrs_of_copy(closed, face.place.parent));
+                (face.body, face.mtime) = (closed.face.body.clone(), closed.face.mtime);
+            }
+            _ => {}
+        }
+        if hold.writing.fate.is_half() {
+            face.attrs.xattrs.insert(UNFINISHED_XATTR.into(), Vec::new());
+        }
+        Some(face)
+    }
+}
+
+impl Edit<'_, '_> {
+    /// Ends a `call` that may have done away with the save `last`.
+    pub fn keep_for_history(&mut self, call: &Call, last: Option<LastSave>) {
+        let slots = || self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|it| &it.slots);
+        let awaits_delete = |last: &LastSave| slots().any(|slot| slot.was_deleted_with(last));
+        for id in self.drafts() {
+            // A name that has been refilled may be held for days.
+            if self.tree.view().draft(id).is_some_and(|draft| !draft.last_saves.iter().all(awaits_delete)) {
+                let mut draft = self.tree.take_draft(id);
+                for earlier in draft.last_saves.extract_if(.., |it| !awaits_delete(it)) {
+                    self.first.extend(self.tree.bury(LastSave { remover: self.by.uid, ..earlier }, false));
+                }
+                self.tree.put_draft(id, &draft);
+            }
+        }
+        // A conflict copy may have the bytes now, and those of a backup are an old version already.
+        let faces = || slots().flat_map(|slot| slot.now.iter().chain(slot.shown_before()));
+        match last.filter(|last| faces().all(|face| face.body != last.face.body)) {
+            Some(last) if awaits_delete(&last) => {
+                let id = self.tree.view().decoded(last.face.seen.object).draft().expect("it was in a draft");
+                let mut draft = self.tree.take_draft(id);
+                draft.last_saves.push(last);
+                self.tree.put_draft(id, &draft);
+            }
+            Some(last) => self.first.extend(self.tree.bury(last, matches!(call, Call::Unlink(..)))),
+            None => {}
+        }
+    }
+}
+
+impl Slot {
+    /// If so, it keeps those bytes at the site.
+    pub(super) fn was_deleted_with(&self, last: &LastSave) -> bool {
+        let mut faces = self.vacancies.iter().flat_map(|left| left.whole.iter().chain([&left.face]));
+        self.now.is_none() && faces.any(|it| (&it.place, &it.body) == (&last.face.place, &last.face.body))
+    }
+}
+
+impl Tree<'_> {
+    /// The operations by which an entry of its remover's puts a save into the history, as deleted or else as saved over.
+    pub(super) fn bury(&mut self, last: LastSave, is_deleted: bool) -> Vec<Op> {
+        let Face { place, pinned_from, body, mtime, attrs, author, .. } = last.face;
+        let place = Place { name: pinned_from.unwrap_or(place.name), ..place };
+        let actions = [
+            Some(Action::Create { place: place.clone(), body, mtime, attrs }),
+            (author.uid != last.remover).then_some(Action::SavedBy(author.uid)),
+            last.concealment,
+            Some(if is_deleted { Action::Delete { from: place } } else { Action::Absorb }),
+        ];
+        let version = self.header.next_version();
+        let seen = Seen { object: ObjectId(version), version };
+        actions.into_iter().flatten().map(|action| Op { seen, action }).collect()
+    }
+}
