@@ -108,7 +108,9 @@ pub(super) fn contents(
     };
     let mut by_name = BTreeMap::<Vec<u8>, Vec<Remains>>::new();
     for remains in sources.iter().flat_map(|dir| view.restorable(*dir, None)).filter(|it| line.admits(it)) {
-        if is_known(&remains) {
+        if remains.was_only_saved_over() {
+            continue;
+        } else if is_known(&remains) {
             by_name.entry(key(remains.name())).or_default().push(remains);
         } else if caller.may_add_to(&dir.attrs) && concerns(caller, &remains) {
             contents.has_hidden |= view.lookup(dir.ino, remains.name()).is_err();

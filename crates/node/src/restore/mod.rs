@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use hawser_content::Purpose;
-use hawser_model::{AttrChange, Attrs, Body, Name, ObjectId, Special, Time};
+use hawser_model::{Action, AttrChange, Attrs, Body, Entry, Lamport, Name, ObjectId, Special, Time};
 use hawser_tree::{
     At, Call, Companion, Imported, Ino, Item, PastVersion, Plan, Remains, UNFINISHED_XATTR, View,
 };
@@ -242,6 +242,9 @@ impl Restorer<'_> {
         } else {
             let dir = self.read(|view| view.stat(at.dir)).map_err(|error| error.to_string())?;
             let are_files = matches!((&shown.body, &version.body), (Body::File(_), Body::File(_)));
+            let is_taken = attrs.uid != shown.attrs.uid
+                && self.was_given_away(shown.seen.object, attrs.uid, version.lamport);
+            let attrs = if is_taken { without_former_owner(attrs, &shown.attrs) } else { attrs };
             let attrs = if are_files { within(attrs, &shown.attrs) } else { attrs };
             let thing = Imported { name: at.name.clone(), body: version.body.clone(), mtime, attrs };
             let thing = self.as_callers(&dir, thing)?;
@@ -257,6 +260,23 @@ impl Restorer<'_> {
         self.report.restored += 1;
         self.report.altered.extend(is_altered.then(|| self.report.path.clone()));
         Ok(())
+    }
+
+    /// Whether `file` has been given to another than its `owner` since then. To replace it with one's own takes nothing from them.
+    fn was_given_away(&self, file: ObjectId, owner: u32, since: Lamport) -> bool {
+        let is_other = |change: &AttrChange| matches!(change, AttrChange::Uid(uid) if *uid != owner);
+        let gives = |entry: &Entry| {
+            entry.ops.iter().filter(|op| op.seen.object == file).any(|op| match &op.action {
+                Action::SetAttrs(changes) => changes.iter().any(is_other),
+                Action::SetAccess(access) => access.changes.iter().any(is_other),
+                Action::ReplaceAttrs(attrs) => ![owner, entry.uid].contains(&attrs.uid),
+                _ => false,
+            })
+        };
+        let (rows, now) = (self.node.site.view(), SystemTime::now().into());
+        block_in_place(|| {
+            rows.log().entries_after(Time(0), now).any(|(entry, _)| entry.lamport > since && gives(&entry))
+        })
     }
 
     /// What changes in a file with `present` attributes when it is given the bytes of a version with `old` ones.
@@ -457,6 +477,14 @@ fn has_just_gone(view: &View, trail: &[Spot], path: &[Name]) -> bool {
 fn admits_no_more(new: &Attrs, old: &Attrs) -> bool {
     let is_for_all = old.mode & 0o444 == 0o444 && old.acl().is_none();
     is_for_all || new.uid == old.uid && old.admits_all_of(new, 0o4)
+}
+
+/// The `old` attributes of a file that has been taken from their owner. It is root's if they shut out the `present` owner.
+fn without_former_owner(mut old: Attrs, present: &Attrs) -> Attrs {
+    old.uid = if old.grants(present.uid, &[present.gid], 0o4) { present.uid } else { 0 };
+    old.mode &= !0o6000;
+    old.xattrs.remove(&b"security.capability"[..]);
+    old
 }
 
 /// The `old` attributes, cut down to give nobody a right to read or write that the `present` ones withhold.

@@ -121,6 +121,11 @@ impl Remains {
         (self.branch.removal().map(|removal| removal.lamport), self.branch.head.lamport)
     }
 
+    /// Whether it is a save that another replaced before it was logged. That is an old version, which nobody has deleted.
+    pub fn was_only_saved_over(&self) -> bool {
+        matches!(Index::of(&self.branch), Index::OnlyHistory) && self.branch.deletion().is_none()
+    }
+
     /// The name that it had, or was a conflict copy of.
     pub fn name(&self) -> &Name {
         self.branch.pinned_from.as_ref().unwrap_or(&self.branch.place.name)
