@@ -125,8 +125,11 @@ impl Privacy {
                 if item.body.is_directory() {
                     let entered = members.iter().filter(|_| may(user, &item.attrs, SEARCH));
                     let dirs: Vec<ObjectId> = entered.map(|seen| seen.object).collect();
-                    lines =
-                        dirs.into_iter().flat_map(|dir| view.remains(dir, None)).map(|it| it.seen).collect();
+                    lines = dirs
+                        .into_iter()
+                        .flat_map(|dir| view.restorable(dir, None))
+                        .map(|it| it.seen)
+                        .collect();
                 } else if may(user, &item.attrs, READ) {
                     self.require_entitled(user, &item.body, || format!("{path} at site {site}"))?;
                 }

@@ -134,7 +134,7 @@ pub fn indexes_agree(view: &View, tree: &Tree) -> Checked {
         for branch in branches.filter(|branch| branch.removal().is_some()) {
             let name = branch.pinned_from.as_ref().unwrap_or(&branch.place.name);
             let is_found =
-                view.remains(branch.place.parent, Some(name)).any(|remains| remains.branch == branch);
+                view.restorable(branch.place.parent, Some(name)).any(|remains| remains.branch == branch);
             ensure!(is_found, Promise::Reference, "the deleted {name} cannot be found beside {tree}");
         }
     }

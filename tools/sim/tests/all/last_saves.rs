@@ -9,7 +9,7 @@ use crate::story::*;
 
 fn deleted(story: &Story, name: &str) -> Vec<Remains> {
     let name = Name::new(name).unwrap();
-    let mut all = Vec::from_iter(story.0.view(BERGEN).remains(ObjectId::ROOT, Some(&name)));
+    let mut all = Vec::from_iter(story.0.view(BERGEN).restorable(ObjectId::ROOT, Some(&name)));
     all.sort_by_key(|it| std::cmp::Reverse(it.order()));
     all
 }
