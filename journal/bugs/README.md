@@ -17,7 +17,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (39)
+## Open, and not reached (42)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
@@ -27,6 +27,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [disk-without-inodes-raises-no-alarm](disk-without-inodes-raises-no-alarm.md): A disk that has no inodes left raises no alarm
 - [failed-disk-passes-for-healthy](failed-disk-passes-for-healthy.md): A lone node whose disk has failed passes `/health` and `/ready`
 - [fetch-passes-over-old-revision](fetch-passes-over-old-revision.md): `fetch` of an old revision succeeds without fetching the new one
+- [handled-signal-does-not-end-append](handled-signal-does-not-end-append.md): While a site lacks its majority, only a signal that kills ends a waiting append
 - [large-photograph-takes-twice-the-memory](large-photograph-takes-twice-the-memory.md): Making the patch for one large picture can take 400 MB
 - [lossy-link-is-closed-for-too-many-gaps](lossy-link-is-closed-for-too-many-gaps.md): A fast link that loses a fifth of its packets is closed again and again
 - [mapping-undoes-time-that-was-set](mapping-undoes-time-that-was-set.md): A time that is set while a file is mapped for writing is lost
@@ -38,8 +39,10 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [other-spelling-changes-working-directory](other-spelling-changes-working-directory.md): Where case is ignored, another user's spelling changes what `getcwd` says, and git then sees no changes
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
 - [refused-seed-leaves-a-member-behind](refused-seed-leaves-a-member-behind.md): A join from a damaged seed is refused, but leaves a member that has no node
+- [replaced-backup-becomes-new-file](replaced-backup-becomes-new-file.md): Replacing a backup within 2 s of deleting and rewriting its document can make it a new file, with no history
 - [replaced-file-leaves-directory-its-old-date](replaced-file-leaves-directory-its-old-date.md): At other sites, a directory whose date was once set keeps it when a file in it is replaced
 - [restored-folder-moves-away-from-its-quota](restored-folder-moves-away-from-its-quota.md): A restored folder that is moved leaves its quota behind
+- [restored-heir-makes-commit-tentative](restored-heir-makes-commit-tentative.md): A committed save can be called tentative again if the heir is restored during a handover
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
 - [samba-does-not-find-other-unicode-form](samba-does-not-find-other-unicode-form.md): A search through Samba misses a name in another Unicode form
 - [same-mode-again-splits-groups-folder](same-mode-again-splits-groups-folder.md): Giving a group's merged folder the mode that it has already splits it in two

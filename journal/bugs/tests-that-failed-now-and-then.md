@@ -155,5 +155,5 @@ Repeats ran on four to six cores of a machine at a load of 40 to 110.
 
 A failed story now keeps its logs, labs share one budget of fanotify groups, and stories take ports in turn. `settle` still sleeps before it waits for sealing, and stories have no process namespace of their own.
 
-Also open, each seen in one of three whole runs: [a reader's `SIGBUS`](database-reader-dies-of-sigbus.md), and [a file that was late](mended-sectors-file-is-late.md) in `bad-sector-stops-node`.
-That story now waits up to 30 s for the file, and its old form is the second bug's script. Nobody else has judged that change.
+[A reader's `SIGBUS`](database-reader-dies-of-sigbus.md) failed two whole runs of four, and is fixed.
+[A file that was late](mended-sectors-file-is-late.md) failed `bad-sector-stops-node` in one, and is open. That story waits up to 30 s for the name, and for nothing else, as an independent review asked.

@@ -70,7 +70,9 @@ for index in old none; do
 
     rm -f "$T"/bad/*
     must start
-    within "${FOUND_WITHIN:-30}" timeout 30 cmp "$T/survey" "$M/survey" || shows "the sector can be read again, but its file is lost (index: $index)"
+    # Only a name that is late is another story's: mended-sectors-file-is-late.
+    within "${FOUND_WITHIN:-30}" test -e "$M/survey"
+    timeout 30 cmp "$T/survey" "$M/survey" || shows "the sector can be read again, but its file is lost (index: $index)"
     stop
     rm -rf "$D" "$T/index"
 done
