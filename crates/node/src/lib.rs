@@ -21,6 +21,7 @@ mod home;
 mod http;
 mod in_use;
 mod lag;
+mod last_saves;
 mod levels;
 mod link;
 mod neighbours;

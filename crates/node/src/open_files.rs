@@ -4,16 +4,15 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_fs::{FileSystem, Mount, ToSave, WhoHasRead};
+use hawser_fs::{FileSystem, ToSave, WhoHasRead};
 use hawser_model::{NodeId, SiteName, codec};
 use hawser_net::{NodeAddr, Service};
 use hawser_site::{Holder, NodeStatus, Role, View};
 use hawser_tree::Ino;
 use hawser_wan::{Goal, UnknownSite, Waiting};
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -22,27 +21,19 @@ use tokio::time::{sleep, timeout};
 
 use crate::LockReport;
 use crate::access::Caller;
+use crate::last_saves::Farewells;
 use crate::serve::Node;
 use crate::status::spell;
 use crate::who::Who;
 
 /// A report does without a node that takes longer. What that shows, it shows to nobody else.
-const ANSWER_LIMIT: Duration = Duration::from_secs(1);
-
-/// How long a node that is stopping waits for saves, its own or its neighbours'.
-const SAVE_LIMIT: Duration = Duration::from_secs(10);
+pub(crate) const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 
 /// How long opening something up waits for a neighbour that is up, but slow to save. No call may depend on a minority.
 const REWRITES_LIMIT: Duration = Duration::from_secs(5);
 
 /// How long a delete waits to hear who has read the file on a neighbour. One that is silent counts as down by then.
 const READERS_LIMIT: Duration = Duration::from_secs(2);
-
-/// Without a majority there is no saving, but an election can look like that for this long.
-const MAJORITY_LIMIT: Duration = Duration::from_secs(3);
-
-/// A node that has said that it is stopping has gone by then.
-const GONE_AFTER: Duration = Duration::from_secs(3);
 
 /// How often the neighbours are told what Samba's users have read, and how much of that is kept for one that is away.
 const SIGHTINGS_EVERY: Duration = Duration::from_millis(200);
@@ -52,10 +43,10 @@ const MAX_UNSENT_BYTES: usize = 4 << 20;
 const MAX_LOCKS: usize = 100;
 
 #[derive(Serialize, Deserialize)]
-enum Question {
+pub(crate) enum Question {
     /// Which files have unsaved writes?
     Unsaved,
-    /// This node is stopping. If the site cannot do without it, save now.
+    /// This node is stopping, so save now.
     Farewell,
     /// This is about to be opened up, so save what has been written over there. If that fails, the answer is empty.
     SaveRewrites(Ino),
@@ -71,6 +62,8 @@ enum Question {
     Writing,
     /// This file is about to be renamed, so save its writes. If that fails, the answer is empty.
     SaveFile(Ino),
+    /// Will you go on running? If not, the answer is empty. A release that does not know the question lists its unsaved files.
+    Staying,
 }
 
 async fn save_for_neighbour(fs: FileSystem, writes: ToSave) -> Bytes {
@@ -90,13 +83,10 @@ struct Unsent {
     earlier: Option<Vec<Vec<u8>>>,
 }
 
-/// When each neighbour last said farewell.
-type Leaving = Mutex<HashMap<NodeId, Instant>>;
-
 impl Node {
-    pub(crate) fn answer_neighbours(self: &Arc<Self>, fs: &FileSystem) {
+    pub(crate) fn answer_neighbours(self: &Arc<Self>, fs: &FileSystem, farewells: Farewells) {
         let fs = self.fs.get_or_init(|| fs.clone()).clone();
-        let (node, leaving) = (Arc::downgrade(self), Arc::<Leaving>::default());
+        let node = Arc::downgrade(self);
         let asker = node.clone();
         fs.ask_for_uses_by(Box::new(move |ino| {
             let node = asker.upgrade();
@@ -130,14 +120,15 @@ impl Node {
             })
         }));
         self.net.serve(Service::Mount, move |from, question| {
-            let (node, fs, leaving) = (node.upgrade(), fs.clone(), leaving.clone());
+            let (node, fs, farewells) = (node.upgrade(), fs.clone(), farewells.clone());
             async move {
                 let unsaved = match (codec::decode(&question), node) {
                     (Ok(Question::Farewell), Some(node)) => {
-                        leaving.lock().insert(from, Instant::now());
-                        node.save_before_majority_goes(&fs, &leaving).await;
+                        node.hear_farewell(from, &farewells).await;
                         Vec::new()
                     }
+                    (Ok(Question::Staying), _) if farewells.is_closed() => return Bytes::new(),
+                    (Ok(Question::Staying), _) => Vec::new(),
                     (Ok(Question::Uses(ino)), _) => return codec::encode(&fs.uses_of(ino).await).into(),
                     (Ok(Question::SaveRewrites(ino)), _) => {
                         return save_for_neighbour(fs, ToSave::Rewrites(ino)).await;
@@ -204,45 +195,6 @@ impl Node {
         }
     }
 
-    /// When a site's nodes are stopped one after another, the last could save nothing. So it saves while
-    /// it can, and takes no more writes until it has a majority again.
-    async fn save_before_majority_goes(&self, fs: &FileSystem, leaving: &Leaving) {
-        let is_leaving = |node: NodeId| leaving.lock().get(&node).is_some_and(|at| at.elapsed() < SAVE_LIMIT);
-        let nodes = self.site.nodes();
-        let staying = nodes.iter().filter(|node| node.role != Role::Down && !is_leaving(node.member.id));
-        if staying.count() > nodes.len() / 2 {
-            return;
-        }
-        // If it is stopping too, it has paused them for good.
-        let paused = timeout(ANSWER_LIMIT, fs.pause_writes()).await;
-        let _ = fs.save_all_for_the_last_time().await;
-        let site = self.site.clone();
-        tokio::spawn(async move {
-            sleep(GONE_AFTER).await;
-            site.confirmed().await;
-            drop(paused);
-        });
-    }
-
-    /// The first step in stopping.
-    pub(crate) async fn save_open_files(&self, mount: &Mount) {
-        let has_no_majority = async {
-            while timeout(MAJORITY_LIMIT, self.site.confirmed()).await.is_ok() {
-                sleep(ANSWER_LIMIT / 4).await;
-            }
-        };
-        tokio::select! {
-            _ = timeout(SAVE_LIMIT * 3, mount.save_for_good()) => {}
-            () = has_no_majority => {}
-        }
-        let rows = self.site.view();
-        for file in mount.file_system().unsaved().await.into_iter().filter_map(|ino| rows.tree().path(ino)) {
-            let why = "the site has no majority, or no room";
-            tracing::error!(file = ?spell(&file), "the last writes to an open file are lost: {why}");
-        }
-        self.ask_neighbours::<Ino>(Question::Farewell, SAVE_LIMIT).await;
-    }
-
     /// The files with writes that no disk has, on any node of the site. Ask before taking a view of the site.
     pub(crate) async fn unsaved(&self) -> HashSet<Ino> {
         let answers = self.ask_neighbours(Question::Unsaved, ANSWER_LIMIT).await;
@@ -261,7 +213,7 @@ impl Node {
         open.flatten().chain(unsaved).collect()
     }
 
-    async fn ask_neighbours<T: DeserializeOwned>(
+    pub(crate) async fn ask_neighbours<T: DeserializeOwned>(
         &self,
         question: Question,
         limit: Duration,

@@ -7,10 +7,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hawser_content::{Bucket, RemoteOptions};
-use hawser_fs::{EarlyMount, FileSystem, Gate, Mount, MountOptions, WritesPaused};
+use hawser_fs::{EarlyMount, FileSystem, Gate, Mount, MountOptions};
 use hawser_net::{Names, Net};
 use hawser_replica::Command;
-use hawser_site::{Departure, Site};
+use hawser_site::Site;
 use hawser_sitelog::Stopped;
 use hawser_wan::{Delivered, Wan};
 use tokio::sync::mpsc;
@@ -72,8 +72,7 @@ pub(crate) struct Node {
     pub(crate) confined_tokens: parking_lot::Mutex<Vec<hawser_trust::TokenId>>,
     /// What bundles have brought of files that go on, on another disk.
     pub(crate) unfinished: hawser_bundle::Unfinished,
-    /// Held from its last saves before a removal, until that is called off.
-    departing: parking_lot::Mutex<Option<WritesPaused>>,
+    pub(crate) last_saves: crate::last_saves::LastSaves,
     /// Set once the mount is usable.
     serving: AtomicBool,
 }
@@ -220,7 +219,7 @@ impl Node {
             listed_conflicts: Default::default(),
             lag: Default::default(),
             last_contacts: Default::default(),
-            departing: Default::default(),
+            last_saves: Default::default(),
             serving: false.into(),
         })
     }
@@ -269,14 +268,15 @@ impl Node {
         let serve = async {
             self.site.ready().await;
             let departures = self.site.departures();
-            self.answer_neighbours(mounted.file_system());
+            let (heard, farewells) = mpsc::unbounded_channel();
+            self.answer_neighbours(mounted.file_system(), heard);
             mounted.file_system().set_steward(Box::new(crate::annex::AnnexSteward(Arc::downgrade(self))));
             self.check_if_copied(home).await;
             self.start_work(home, tasks);
             tracing::info!(mount = %mountpoint.display(), "serving");
             tokio::select! {
                 () = mounted.ended() => {}
-                () = self.save_before_removal(mounted, departures) => {}
+                () = self.save_before_nodes_go(mounted, departures, farewells) => {}
             }
         };
         tokio::select! {
@@ -306,15 +306,6 @@ impl Node {
         Error::Outdated
     }
 
-    /// Never returns.
-    async fn save_before_removal(&self, mount: &Mount, mut departures: mpsc::Receiver<Departure>) {
-        while let Some(departure) = departures.recv().await {
-            let saved = mount.save_last_writes(|paused| *self.departing.lock() = Some(paused)).await;
-            departure.answer(saved.is_ok()).await;
-            self.departing.lock().take();
-        }
-    }
-
     fn start_work(self: &Arc<Self>, home: &Arc<Home>, tasks: &mut JoinSet<()>) {
         self.record_surroundings(home);
         let (node, home) = (self.clone(), home.clone());
@@ -338,16 +329,9 @@ impl Node {
     }
 
     async fn close(&self, mount: Option<Mount>) {
-        let has_name = |file| self.site.view().tree().locate(file).is_some();
-        let is_departing = self.departing.lock().is_some();
-        if let Some(mount) = mount.as_ref().filter(|_| self.is_serving())
-            && (!is_departing || mount.file_system().unsaved().await.into_iter().any(has_name))
-        {
-            self.departing.lock().take();
+        if let Some(mount) = mount.as_ref().filter(|_| self.is_serving()) {
             self.save_open_files(mount).await;
         }
-        // The mount outlives this node by a moment, in which a waiting write would succeed.
-        std::mem::forget(self.departing.lock().take());
         detach(mount).await;
         self.site.shutdown().await;
     }
