@@ -62,7 +62,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (700)
+## Fixed (704)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -385,9 +385,12 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [nfs-save-blocks-restore](nfs-save-blocks-restore.md): A file that a workstation has saved through NFS cannot be restored while Ganesha keeps it open
 - [node-behind-claims-no-majority](node-behind-claims-no-majority.md): A node that was behind claimed to have no majority
 - [node-cut-from-leader-alone-hangs](node-cut-from-leader-alone-hangs.md): A node that reached a majority, but not its leader, hung
+- [node-remove-across-cut-drops-open-files](node-remove-across-cut-drops-open-files.md): Removing a node that only the asking node could not reach lost its open files
+- [node-remove-beside-rewrite-drops-writes](node-remove-beside-rewrite-drops-writes.md): A removed node dropped three seconds of writes if a script was rewriting a file there
 - [node-remove-drops-only-copies](node-remove-drops-only-copies.md): `hawser node remove` dropped the only copies of a file
 - [node-remove-drops-only-sound-copy](node-remove-drops-only-sound-copy.md): The node with the only sound copy of a file can be removed
 - [node-remove-drops-open-files](node-remove-drops-open-files.md): Removing a running node loses the last writes to its open files
+- [node-remove-leaves-only-damaged-metadata](node-remove-leaves-only-damaged-metadata.md): The node with the only sound metadata could be removed
 - [node-remove-takes-writes-and-drops-them](node-remove-takes-writes-and-drops-them.md): A node that had been removed took writes for three seconds, and dropped them
 - [node-starves-for-wal-index](node-starves-for-wal-index.md): A node could starve for a database's index
 - [node-stopped-while-full-never-returns](node-stopped-while-full-never-returns.md): A node that was stopped on a nearly full disk never catches up
@@ -660,6 +663,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [shared-stall-changes-leader](shared-stall-changes-leader.md): A stall of the storage that all nodes share could change the leader
 - [shortened-object-makes-node-disown-its-bucket](shortened-object-makes-node-disown-its-bucket.md): An object that was cut short stopped a node from freeing room in its bucket
 - [shrinking-save-reads-as-zeros](shrinking-save-reads-as-zeros.md): A read during a shorter save gave zeros
+- [shutdown-beside-full-node-drops-open-files](shutdown-beside-full-node-drops-open-files.md): Shutting a site down beside a full node lost the writes to open files
 - [simulator-misjudges-rare-histories](simulator-misjudges-rare-histories.md): The simulator's checks object to four histories that seem sound
 - [simulator-misjudges-shortened-copy](simulator-misjudges-shortened-copy.md): The simulator reports a lost save when copies with shortened names are deleted
 - [site-rebuilt-from-old-seed-plays-primary](site-rebuilt-from-old-seed-plays-primary.md): A site that is rebuilt from its own old seed takes itself for the primary

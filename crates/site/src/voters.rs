@@ -37,7 +37,7 @@ pub(crate) struct Proposal {
     pub id: u64,
     pub voters: Vec<NodeId>,
     by: NodeId,
-    change: Change,
+    pub change: Change,
     is_fixed: bool,
 }
 
@@ -189,6 +189,12 @@ impl Site {
                         if !self.ask_for_last_writes(node, proposal).await && !may_lose {
                             return Err(Setback::Lasting(RemoveError::Unsaved));
                         }
+                    }
+                    while !was_up && !may_lose && !self.is_leaver_down_for_all(proposal).await {
+                        progress(
+                            "that node, which is running but cannot be reached from this one".to_owned(),
+                        );
+                        sleep(TRY_AGAIN_AFTER).await;
                     }
                     Ok(())
                 };

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use super::RETRY;
 use super::serve::Give;
-use crate::voters::Proposal;
+use crate::voters::{Change, Proposal};
 use crate::{Site, address_of};
 
 /// How long a node has to save them.
@@ -65,7 +65,21 @@ impl Site {
         timeout(SAVE_DEADLINE, ask).await == Ok(Some(true))
     }
 
+    /// Whether the node that is to be removed is down for this one's neighbours too.
+    pub(crate) async fn is_leaver_down_for_all(&self, proposal: u64) -> bool {
+        self.ask_all::<bool>(&Give::LastWrites(proposal))
+            .await
+            .is_some_and(|answers| !answers.contains(&false))
+    }
+
+    /// Whether the removal drops no writes that could be saved. A node that stays says so only if it cannot hear the one that goes.
     pub(super) async fn save_last_writes(&self, proposal: u64) -> bool {
+        let present = Proposal::load(&self.confirmed().await).filter(|it| it.id == proposal);
+        // One that has ended removes nobody.
+        let Some(Proposal { change: Change::Remove(leaver), .. }) = present else { return true };
+        if leaver != self.node() {
+            return !self.nodes_up().contains(&leaver);
+        }
         // Then it has no mount that takes writes.
         let Some(departures) = self.0.keeper.departures.lock().clone() else { return true };
         let (answer, answered) = oneshot::channel();

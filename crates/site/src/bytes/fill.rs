@@ -23,7 +23,7 @@ use super::last_copies::Expected;
 use super::pull::{Goal, Trouble};
 use super::serve::Give;
 use super::{BytesError, RETRY, blocking};
-use crate::voters::Proposal;
+use crate::voters::{self, Proposal};
 use crate::{Change, Changes, NodeStatus, Role, Site, View, address_of, or_wait};
 
 /// Changes are collected for this long. Most bytes have arrived unasked by then.
@@ -52,7 +52,7 @@ const SCRUB_STEP_BYTES: u64 = 16 << 20;
 pub(crate) enum Filled {
     /// A neighbour did not answer that is up, or that this node needs in order to catch up.
     Interrupted,
-    /// This node's store does not work.
+    /// This node's store does not work, or its metadata are damaged.
     Failing,
     /// It lacks bytes that the site is counting on.
     NoRoom,
@@ -71,7 +71,9 @@ impl fmt::Display for Filled {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Interrupted => "cannot reach its neighbours",
-            Self::Failing => "cannot use its disk (see its log)",
+            Self::Failing => {
+                "cannot use its disk, or has damaged metadata (see its log, and `hawser verify`)"
+            }
             Self::NoRoom => "has no room for them (make room, or see `hawser retention --release`)",
             Self::NoRoomForHistory => {
                 "has no room for the old versions and deleted files (make room, or see `hawser retention`)"
@@ -356,13 +358,18 @@ impl Site {
         let site = self.clone();
         self.spawn(async move {
             let present = |view: View| Proposal::load(&view).filter(|it| it.id == proposal);
-            let Some(Proposal { voters, .. }) = present(site.confirmed().await) else { return };
+            let Some(Proposal { voters, change, .. }) = present(site.confirmed().await) else { return };
             let ended = async {
                 while present(site.view()).is_some() {
                     sleep(RETRY).await;
                 }
             };
             let filled = async {
+                // Damaged metadata are mended from a neighbour's, and the node that leaves may have the only sound ones.
+                let takes_a_copy = matches!(change, voters::Change::Remove(node) if voters.len() == 1 || site.nodes_up().contains(&node));
+                if takes_a_copy && !site.has_sound_metadata().await {
+                    return Filled::Failing;
+                }
                 loop {
                     match site.fill_with_everything(voters.len() == 1).await {
                         Filled::Interrupted => sleep(SWEEP_PAUSE.start).await,

@@ -264,6 +264,20 @@ impl Site {
         self.content().bucket_state() == Some(BucketState::Down)
     }
 
+    /// Reads all of this node's site log and rows, unless the rows have been condemned already.
+    pub(super) async fn has_sound_metadata(&self) -> bool {
+        if self.0.keeper.findings.lock().tables.is_some() {
+            return false;
+        }
+        let mut scrub = Scrub::default();
+        let mut next = self.check_log(&mut scrub).await;
+        while let Ok(Stage::Tables(after)) = next {
+            next = self.check_table(&mut scrub, after).await;
+        }
+        let next = next.inspect_err(|error| tracing::error!(%error, "cannot check this node's metadata"));
+        next.is_ok() && scrub.metadata.is_none()
+    }
+
     async fn check_log(&self, scrub: &mut Scrub) -> content::Result<Stage> {
         scrub.metadata = self.0.log.find_damage().await?;
         self.0.keeper.findings.lock().log = scrub.metadata.clone();
