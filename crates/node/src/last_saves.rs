@@ -24,6 +24,9 @@ const MAJORITY_LIMIT: Duration = Duration::from_secs(3);
 /// A node of a release that does not know [`Question::Staying`] seems to stay for about this long after its farewell.
 const GONE_AFTER: Duration = Duration::from_secs(3);
 
+/// A disk with less room for saves counts as full.
+const LEAST_ROOM_BYTES: u64 = 1 << 20;
+
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// A neighbour is stopping, and waits to hear that it may.
@@ -93,7 +96,7 @@ impl Node {
     ) {
         let Farewell { from, may_go } = farewell;
         if self.majority_stays(Some(from)).await {
-            // A neighbour finds out that its disk is full only when it is given something to store.
+            // Those that stay may have room for less than is unsaved here, or a disk whose failure has yet to show.
             let _ = timeout(SAVE_LIMIT / 2, mount.file_system().save_all()).await;
             if self.majority_stays(Some(from)).await {
                 let _ = may_go.send(());
@@ -116,13 +119,22 @@ impl Node {
         }
     }
 
-    /// Whether this node, and those besides `leaver` that are not stopping, are enough to store a save.
+    /// Whether this node, and those besides `leaver` that are not stopping, are enough to store a save or to refuse it.
+    /// Otherwise it would wait for the others.
     async fn majority_stays(&self, leaver: Option<NodeId>) -> bool {
-        let staying = self.ask_neighbours::<Ino>(Question::Staying, ANSWER_LIMIT).await;
-        let stays =
-            |id: &NodeId| *id == self.identity.node || staying.contains_key(id) && Some(*id) != leaver;
+        let ask = |question| self.ask_neighbours::<Ino>(question, ANSWER_LIMIT);
+        let ((staying, roomy), me) =
+            (tokio::join!(ask(Question::Staying), ask(Question::Room)), self.identity.node);
         let working = self.site.nodes().into_iter().filter(|node| node.applying).map(|node| node.member.id);
-        self.site.log().is_majority(&Vec::from_iter(working.filter(stays)))
+        let (with_room, full): (Vec<_>, Vec<_>) = working
+            .filter(|id| *id == me || staying.contains_key(id) && Some(*id) != leaver)
+            .partition(|id| roomy.contains_key(id) || *id == me && self.has_room());
+        self.site.log().is_majority(&with_room) || self.site.log().is_majority(&full)
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        let store = self.site.content();
+        !store.has_failed() && store.space().is_ok_and(|space| space.free_bytes >= LEAST_ROOM_BYTES)
     }
 
     /// The first step in stopping.

@@ -64,6 +64,8 @@ pub(crate) enum Question {
     SaveFile(Ino),
     /// Will you go on running? If not, the answer is empty. A release that does not know the question lists its unsaved files.
     Staying,
+    /// Has your disk room for saves? The answer is likewise.
+    Room,
 }
 
 async fn save_for_neighbour(fs: FileSystem, writes: ToSave) -> Bytes {
@@ -128,7 +130,8 @@ impl Node {
                         Vec::new()
                     }
                     (Ok(Question::Staying), _) if farewells.is_closed() => return Bytes::new(),
-                    (Ok(Question::Staying), _) => Vec::new(),
+                    (Ok(Question::Room), Some(node)) if !node.has_room() => return Bytes::new(),
+                    (Ok(Question::Staying | Question::Room), _) => Vec::new(),
                     (Ok(Question::Uses(ino)), _) => return codec::encode(&fs.uses_of(ino).await).into(),
                     (Ok(Question::SaveRewrites(ino)), _) => {
                         return save_for_neighbour(fs, ToSave::Rewrites(ino)).await;
