@@ -68,7 +68,8 @@ pub(super) enum Give {
     Piece(PackPiece),
     /// The reply is `Vec<bool>`: whether it [has a sound copy](super::holds_sound) of each.
     Sound(Vec<Content>),
-    /// This proposal is to remove you. The reply is `bool`: whether it has saved all writes, and takes no more.
+    /// This proposal removes a node. The reply is `bool`: from that node, whether it has saved all writes, and takes no more.
+    /// From another, whether that node is down.
     LastWrites(u64),
     /// The reply is `(Option<ObjectId>, Vec<Content>)`: where a page of objects ends, and what must be kept for them.
     Roots(Roots),
