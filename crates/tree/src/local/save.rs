@@ -305,8 +305,12 @@ impl Edit<'_, '_> {
             record.atime = atime.or(record.atime).or(mtime.map(|_| thing.leader().mtime));
             record.ctime = now;
             let face = self.face(slot);
-            face.mtime =
-                changes.iter().filter_map(|change| face.attrs.apply(change)).last().unwrap_or(face.mtime);
+            // Another member's part keeps that member's note.
+            let is_anothers = face.attrs.uid != thing.leader().attrs.uid;
+            let is_note =
+                |it: &AttrChange| matches!(it, AttrChange::Xattr { name, .. } if name == MEMBER_XATTR);
+            let own = changes.iter().filter(|change| !(is_anothers && is_note(change)));
+            face.mtime = own.filter_map(|change| face.attrs.apply(change)).last().unwrap_or(face.mtime);
             if face.is_directory() && mtime.is_some() {
                 let directory = face.seen.object;
                 self.tree.set_date(directory, None);
