@@ -117,4 +117,13 @@ mod tests {
             assert_eq!(meeting(&seen, &given, &olas).map(|it| (it.uid, it.mode)), [(1, mode); 2], "{olas:?}");
         }
     }
+
+    #[test]
+    fn a_list_reopens_nothing_that_another_site_has_closed() {
+        for (meanwhile, mode) in [(0o755, 0o775), (0o1750, 0o1770), (0o700, 0o720), (0o4777, 0o775)] {
+            let mut attrs = Attrs::new(meanwhile, 1, 20);
+            attrs.apply_all(&[AttrChange::ModeOfList { seen: 0o755, meant: 0o775 }]);
+            assert_eq!(attrs.mode, mode, "{meanwhile:o}");
+        }
+    }
 }

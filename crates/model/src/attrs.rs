@@ -13,6 +13,8 @@ pub const MAX_XATTR_NAME_BYTES: usize = 255;
 /// The longest value of an extended attribute.
 pub const MAX_XATTR_VALUE_BYTES: usize = 65_536;
 
+pub(crate) const STICKY: u16 = 0o1000;
+
 /// The attributes that a version hands on to the next. Its modification time is not among them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Attrs {
@@ -46,6 +48,14 @@ pub enum AttrChange {
     },
     /// Clears the permission bits that are not among these.
     LimitMode(u16),
+    /// New permission bits that come with an access list. Their author has had to repeat those that they did not mean
+    /// to change, so what another site has closed meanwhile stays closed.
+    ModeOfList {
+        /// The bits that the author saw.
+        seen: u16,
+        /// What they made of them.
+        meant: u16,
+    },
 }
 
 impl Attrs {
@@ -93,6 +103,9 @@ impl Attrs {
         match change {
             AttrChange::Mode(mode) => self.mode = *mode,
             AttrChange::LimitMode(limit) => self.mode &= limit,
+            AttrChange::ModeOfList { seen, meant } => {
+                self.mode = meant & (self.mode | !seen) | self.mode & !seen & STICKY
+            }
             AttrChange::Uid(uid) => self.uid = *uid,
             AttrChange::Gid(gid) => self.gid = *gid,
             AttrChange::Mtime(time) => return Some(*time),
@@ -132,6 +145,12 @@ impl Attrs {
         is_removed.then_some(AttrChange::LimitMode(wanted.mode | !0o070))
     }
 
+    /// What stands for the mode among [`Self::changes_to`], if those change the access list too.
+    pub fn mode_of_list(&self, wanted: &Self) -> Option<AttrChange> {
+        let has_other_list = self.xattrs.get(ACCESS_ACL) != wanted.xattrs.get(ACCESS_ACL);
+        has_other_list.then_some(AttrChange::ModeOfList { seen: self.mode, meant: wanted.mode })
+    }
+
     /// Adds the extended attributes of `other`, which has the [same access](Self::same_access). Of two values the
     /// greater holds, so that the order of merging does not matter.
     pub fn merge_xattrs(&mut self, other: &Self) {
@@ -150,10 +169,13 @@ impl Attrs {
 }
 
 impl AttrChange {
-    /// Whether both change the same field.
+    /// Whether it changes the same field as `other`, and so takes its place.
     pub fn is_of_same_field(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Xattr { name, .. }, Self::Xattr { name: other, .. }) => name == other,
+            // Each builds on the one before.
+            (Self::ModeOfList { .. }, _) => false,
+            (Self::Mode(_), Self::ModeOfList { .. }) => true,
             _ => std::mem::discriminant(self) == std::mem::discriminant(other),
         }
     }
@@ -161,7 +183,7 @@ impl AttrChange {
     /// Whether the new value is in range.
     pub fn is_valid(&self) -> bool {
         match self {
-            Self::Mode(mode) => *mode <= 0o7777,
+            Self::Mode(mode) | Self::ModeOfList { meant: mode, .. } => *mode <= 0o7777,
             Self::Xattr { name, value } => xattr_is_valid(name, value.as_deref().unwrap_or_default()),
             Self::Uid(_) | Self::Gid(_) | Self::Mtime(_) | Self::LimitMode(_) => true,
         }

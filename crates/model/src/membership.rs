@@ -4,12 +4,11 @@
 //! difference to anybody's access which of the two is shown as the owner. Sites do not know who is in a group, so a folder
 //! carries what the kernel said of its owner. For example, Kari's `mkdir` of a 2770 folder notes that she is in its group.
 
+use crate::attrs::STICKY;
 use crate::{AttrChange, Attrs, codec};
 
 /// The extended attribute that holds a user, and a group that the user is in. It is never shown.
 pub const MEMBER_XATTR: &[u8] = b"hawser.member";
-
-const STICKY: u16 = 0o1000;
 
 impl Attrs {
     /// The change that notes which of its owner's `groups` has all the owner's rights to this directory, if any has.

@@ -36,7 +36,9 @@ pub(super) fn attr_changes(action: &Action) -> &[AttrChange] {
 fn field_of(change: &AttrChange) -> Option<AttrChange> {
     match change {
         AttrChange::Mtime(_) => None,
-        AttrChange::LimitMode(mode) => Some(AttrChange::Mode(*mode)),
+        AttrChange::LimitMode(mode) | AttrChange::ModeOfList { meant: mode, .. } => {
+            Some(AttrChange::Mode(*mode))
+        }
         AttrChange::Xattr { name, .. } => Some(AttrChange::Xattr { name: name.clone(), value: None }),
         other => Some(other.clone()),
     }

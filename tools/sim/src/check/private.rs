@@ -216,7 +216,7 @@ fn opens_up(tree: &Tree, call: &Call) -> bool {
             takes_out(from, to) || *mode == RenameMode::Exchange && takes_out(to, from)
         }
         Call::SetAttrs { changes, .. } => changes.iter().any(|change| match change {
-            AttrChange::Mode(mode) => mode & 0o077 != 0,
+            AttrChange::Mode(mode) | AttrChange::ModeOfList { meant: mode, .. } => mode & 0o077 != 0,
             AttrChange::Uid(_) | AttrChange::Gid(_) => true,
             AttrChange::Xattr { name, .. } => name.starts_with(b"system."),
             AttrChange::Mtime(_) | AttrChange::LimitMode(_) => false,
