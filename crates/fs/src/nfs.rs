@@ -3,6 +3,8 @@
 //! Invariant: it gets nothing that the mount would refuse to somebody whom the mode admits. So a drawing of mode 644, whose
 //! access list shuts Ola out, is closed to all workstations.
 
+use std::sync::Arc;
+
 use hawser_model::ACCESS_ACL;
 use hawser_tree::Ino;
 
@@ -21,15 +23,23 @@ impl FileSystem {
         caller.uid == 0 && self.0.threads.process_of(caller.thread).is_some_and(Process::is_nfs_server)
     }
 
-    /// Whether a workstation's commit would finish what only other users are half-way through. The server is one
-    /// process for all of them, but writes and commits as each.
-    pub(crate) fn commits_for_others(&self, syncer: &Handle, user: u32, state: &State) -> bool {
+    /// If a workstation's commit would finish what other users are half-way through, the handles that it does speak for.
+    /// The server is one process for all of them, but writes and commits as each.
+    pub(crate) fn committed_part(
+        &self,
+        syncer: &Handle,
+        user: u32,
+        state: &State,
+    ) -> Option<Vec<Arc<Handle>>> {
         if !syncer.process.is_some_and(Process::is_nfs_server) || state.database.is_some() {
-            return false;
+            return None;
         }
         let writers = state.unfinished_writers().filter_map(|id| self.0.handles.get(id).ok());
         let (own, others): (Vec<_>, Vec<_>) = writers.partition(|it| it.writer().uid == user);
-        !others.iter().all(|other| own.iter().any(|own| state.progress.speaks_for(own.id, false, other.id)))
+        let speaks_for_all = others
+            .iter()
+            .all(|other| own.iter().any(|own| state.progress.speaks_for(own.id, false, other.id)));
+        (!speaks_for_all).then_some(own)
     }
 
     /// Before a file is opened, or a directory read. A handle comes by no path, so the directories above it are checked too.

@@ -4,7 +4,7 @@
 # Needs: plain use, through NFS
 # Story: The other side of nfs-readers-commit-publishes-half-a-rewrite. The writer's own sync must send the drawing on, though it stays open.
 #   In the control no reader has synced it before.
-# Cause: `commits_for_others` in crates/fs/src/nfs.rs relies on the server writing and committing as the user.
+# Cause: `committed_part` in crates/fs/src/nfs.rs relies on the server writing and committing as the user.
 # shellcheck source=tests/defects/lib.sh
 . "$(dirname "$0")/../lib.sh"
 

@@ -45,16 +45,22 @@ impl FileSystem {
     pub(crate) async fn sync_as(&self, user: u32, id: HandleId) -> Result<()> {
         let handle = self.0.handles.get(id)?;
         let state = handle.file.state.lock().await;
-        let only_secures =
-            !state.abandoned.contains_key(&id) && self.commits_for_others(&handle, user, &state);
+        let part = self.committed_part(&handle, user, &state).filter(|_| !state.abandoned.contains_key(&id));
         drop(state);
-        match only_secures {
-            true => self.save_unless_refused(&handle.file, &self.turn_to_save(&handle.file).await).await,
-            false => self.sync(id).await,
+        let Some(part) = part else { return self.sync(id).await };
+        let turn = self.turn_to_save(&handle.file).await;
+        for own in part {
+            self.sync_through(&own, &turn, false).await?;
         }
+        self.save_unless_refused(&handle.file, &turn).await
     }
 
     pub(crate) async fn sync_in_turn(&self, handle: &Handle, turn: &Turn<'_>) -> Result<()> {
+        self.sync_through(handle, turn, true).await
+    }
+
+    /// Finishes what was written through `handle`, and with `for_program` through its program's other opens too.
+    async fn sync_through(&self, handle: &Handle, turn: &Turn<'_>, for_program: bool) -> Result<()> {
         let file = &handle.file;
         self.discard_unlocked_writes(file, turn).await;
         let state = file.state.lock().await;
@@ -63,7 +69,7 @@ impl FileSystem {
         }
         state.check_whole(handle.id, Occasion::Sync)?;
         drop(state);
-        let is_whole = self.syncs_for_all(handle, turn).await;
+        let is_whole = for_program && self.syncs_for_all(handle, turn).await;
         let mut state = file.state.lock().await;
         if !is_whole && !handle.has_part_in(&state) {
             drop(state);
