@@ -154,6 +154,10 @@ impl FileSystem {
 
     /// The other writers of the file, as far as they cannot have been handed down to whoever is writing through `handle`.
     pub(super) fn strangers_to(&self, handle: &Handle, state: &State) -> Vec<HandleId> {
+        // It came by a descriptor, so it has one, whoever its parents are by now.
+        if handle.access.by_descriptor {
+            return Vec::new();
+        }
         let mut others = Vec::from_iter(state.progress.writers().filter(|other| *other != handle.id));
         let lineage = if others.is_empty() { Vec::new() } else { lineage(handle.writer().id) };
         let opener = |other: &HandleId| self.0.handles.get(*other).ok()?.process;
