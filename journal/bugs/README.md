@@ -2,13 +2,14 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (12)
+## Tried, and still open (13)
 
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [first-save-through-duplicate-loses-its-name](first-save-through-duplicate-loses-its-name.md): After a crash, a program's first save through a duplicate is a copy, and the older version has the name
 - [hidden-append-by-flag-is-misplaced](hidden-append-by-flag-is-misplaced.md): A node that cannot look at a program puts its appends by `RWF_APPEND` in conflict copies
 - [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md): A writer cannot be killed while a living program's mapping of its file waits for a silent node
 - [log-opened-otherwise-stays-at-its-site](log-opened-otherwise-stays-at-its-site.md): A log that was opened with O_TRUNC, or got O_APPEND later, stayed at its site
+- [nfs-listing-beside-moves-fails](nfs-listing-beside-moves-fails.md): Through NFS, listing a folder can fail if a directory in it is moved meanwhile
 - [open-appender-repeats-its-lines](open-appender-repeats-its-lines.md): A program that keeps a log open can leave its lines in both sides of a conflict
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that is paused shows an old version
 - [programs-directory-lock-holds-on-one-node](programs-directory-lock-holds-on-one-node.md): Two nodes can hold the lock on a directory that no shell has opened
@@ -60,7 +61,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (706)
+## Fixed (709)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -78,6 +79,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [archived-database-blocks-its-successor](archived-database-blocks-its-successor.md): An archived database blocks its successor
 - [asynchronous-append-is-scrambled](asynchronous-append-is-scrambled.md): A long append through `io_uring` landed in the wrong order
 - [attributes-wedge-node](attributes-wedge-node.md): Extended attributes spent a full disk's reserve, and the node stopped
+- [background-step-publishes-half-its-jobs-output](background-step-publishes-half-its-jobs-output.md): A job's background step sent half of the job's output to other sites
 - [backup-from-before-a-restore-splits-site](backup-from-before-a-restore-splits-site.md): A node's backup from before a restore kept its own tree
 - [backup-gives-half-a-rewrite-the-name](backup-gives-half-a-rewrite-the-name.md): A backup gave back half a rewrite in place of the saved file
 - [backup-leaves-out-damaged-history-in-silence](backup-leaves-out-damaged-history-in-silence.md): A backup left out a damaged deleted file without a word
@@ -377,6 +379,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [newcomer-votes-before-it-has-the-bytes](newcomer-votes-before-it-has-the-bytes.md): A new node voted before it had the files
 - [next-editor-replaces-edit-in-backup](next-editor-replaces-edit-in-backup.md): Another site's edit follows a slow editor's backup, and the next editor replaces it there
 - [next-rewrite-undoes-save-whose-duplicate-is-open](next-rewrite-undoes-save-whose-duplicate-is-open.md): A rewrite that was broken off undid the save before it, if a duplicate of that one's descriptor was still open
+- [nfs-listing-moves-working-directory-back](nfs-listing-moves-working-directory-back.md): A listing through NFS made `getcwd` fail in a directory that had just moved
 - [nfs-listing-of-busy-folder-fails](nfs-listing-of-busy-folder-fails.md): Through NFS, listing a folder failed if a file in it was deleted meanwhile
 - [nfs-listing-skips-and-repeats-names](nfs-listing-skips-and-repeats-names.md): Through NFS, the listing of a busy folder left names out and repeated others
 - [nfs-readers-commit-publishes-half-a-rewrite](nfs-readers-commit-publishes-half-a-rewrite.md): Through NFS, a reader's sync sent half of another user's rewrite to other sites
@@ -732,6 +735,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-cuts-leave-leader-without-uplink](two-cuts-leave-leader-without-uplink.md): A leader without an uplink kept the lead while its two neighbours were cut from each other
 - [two-joins-at-once-found-two-sites](two-joins-at-once-found-two-sites.md): Two joins at once each founded the site
 - [two-makers-of-a-file-leave-a-mixture](two-makers-of-a-file-leave-a-mixture.md): Two nodes that each made a report left a mixture of the two
+- [two-nfs-users-commits-finish-nothing](two-nfs-users-commits-finish-nothing.md): Through NFS, a file that two users had both synced stayed at its site
 - [two-old-disks-outvote-a-later-node](two-old-disks-outvote-a-later-node.md): Two old disks outvoted a node that had joined later
 - [two-users-pushes-break-repository](two-users-pushes-break-repository.md): Two users' pushes at two sites broke a shared git repository
 - [unlock-skips-mapped-pages](unlock-skips-mapped-pages.md): Giving up a lock did not save what was stored through a mapping

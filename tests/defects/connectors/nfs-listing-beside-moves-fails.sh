@@ -5,6 +5,7 @@
 # Story: Like nfs-listing-of-busy-folder-fails, but the job is on another node, and also moves and removes directories and files with bytes.
 #   In the control it only makes them.
 # Cause: Ganesha looks up each name that it has been given, and fails the whole listing if one has gone.
+#   `as_listed_for` in crates/fs/src/names/listing.rs cannot answer for a directory that has moved.
 # shellcheck source=tests/defects/lib.sh
 . "$(dirname "$0")/../lib.sh"
 

@@ -5,7 +5,8 @@
 //! directory is read on another thread, while the caller works through the pages that are ready.
 //!
 //! An NFS server opens the directory anew for each call. Its offsets are hashes of the names, which hold in any view.
-//! It looks each name up before it closes the directory, and one miss would fail the listing. So it finds what it was listed.
+//! It looks each name up before it closes the directory, and one miss would fail the listing. So it finds what it was listed,
+//! except a directory that has moved.
 //!
 //! That memory is the node's, so each user has only so much of it.
 
@@ -144,6 +145,10 @@ impl FileSystem {
         let handle = self.0.dir_handles.those(|it| it.dir == at.dir && rows_of(it).is_some()).pop()?;
         let rows = rows_of(&handle)?;
         let item = rows.lookup(at.dir, &at.name).ok()?;
+        // The kernel has one name for a directory, and would move it back for every process.
+        if item.body.is_directory() && self.0.site.view().stat(item.ino).is_ok() {
+            return None;
+        }
         self.remember(rows.position(), &item, at.clone());
         Some(item)
     }
