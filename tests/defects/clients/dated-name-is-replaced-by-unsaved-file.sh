@@ -1,0 +1,27 @@
+#!/bin/bash
+# Harm: lost data
+# Promise: P6, P52, P1
+# Needs: a full disk
+# Story: A job writes report.csv, and gives it the day's name, report-20270109.csv, before it closes it. The disk is full, so the bytes cannot be saved.
+#   The rename succeeds all the same, and the morning's report is replaced by an empty file. So it is if the job appends, or if it removes the old report first.
+#   In the control the name has no date, and the rename is refused.
+# Cause: crates/fs/src/names/staged.rs, `needs_all_bytes` takes it for a log that is whole without its last lines, though it has no saved byte.
+# shellcheck source=tests/defects/lib.sh
+. "$(dirname "$0")/../lib.sh"
+
+up < <(printf '[[site]]\nname = "bergen"\ndisk_mib = 128\n')
+B=$(mnt bergen-1) DISK=$HAWSER_LAB/nodes/bergen-1/disk day=20270109
+! control || day=today
+for name in report survey; do must save "$B/$name-$day.csv" "the morning's $name"; done
+program job
+must does job "report = os.open('$B/report.csv', os.O_WRONLY | os.O_CREAT | os.O_APPEND); os.write(report, os.urandom(3500000))
+survey = os.open('$B/survey.csv', os.O_WRONLY | os.O_CREAT | os.O_TRUNC); os.write(survey, os.urandom(3500000))"
+fill() { rm -f "$DISK/filler"; fallocate -l $(($(df --output=avail -k "$DISK" | tail -n 1) - 3000))K "$DISK/filler"; }
+must within 20 fill
+must does job "os.unlink('$B/survey-$day.csv')"
+renamed=() wrong=
+for name in report survey; do does job "os.rename('$B/$name.csv', '$B/$name-$day.csv')" && renamed+=("$name"); done
+for name in report survey; do ! does job "os.close($name)" || untried "the disk was not full"; done
+for name in "${renamed[@]}"; do wrong+=" $name-$day.csv has $(wc -c <"$B/$name-$day.csv") of 3500000 bytes;"; done
+[ -z "$wrong" ] || shows "the rename succeeded, and$wrong"
+holds
