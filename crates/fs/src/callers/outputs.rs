@@ -24,6 +24,8 @@ pub(crate) struct Outputs {
     pub empty: Vec<(Device, u64)>,
     /// The files that it has open for both reading and writing.
     pub worked_on: Vec<(Device, u64)>,
+    /// The size of each file that it has open for writing.
+    pub sizes: Vec<((Device, u64), u64)>,
 }
 
 /// `None` if the process is hidden.
@@ -31,7 +33,7 @@ pub(crate) fn outputs(pid: u32, mount: Device) -> Option<Outputs> {
     let counts = as_owner_if_refused(&format!("/proc/{pid}/io"), |path| fs::read_to_string(path))?;
     let bytes = counts.lines().find_map(|line| line.strip_prefix("wchar:"))?.trim().parse().ok()?;
     let now = SystemTime::now().duration_since(UNIX_EPOCH).ok()?.as_secs() as i64;
-    let mut outputs = Outputs { bytes, empty: Vec::new(), worked_on: Vec::new() };
+    let mut outputs = Outputs { bytes, empty: Vec::new(), worked_on: Vec::new(), sizes: Vec::new() };
     for descriptor in fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten() {
         // The link's own mode tells how the file is open.
         let how = Mode::from_raw_mode(descriptor.metadata().map_or(0, |it| it.permissions().mode()));
@@ -44,6 +46,7 @@ pub(crate) fn outputs(pid: u32, mount: Device) -> Option<Outputs> {
         {
             let id = ((file.stx_dev_major, file.stx_dev_minor), file.stx_ino);
             let is_new = file.stx_size == 0 && file.stx_ctime.tv_sec.abs_diff(now) <= NEW_FOR_SECONDS;
+            outputs.sizes.push((id, file.stx_size));
             outputs.empty.extend(is_new.then_some(id));
             outputs.worked_on.extend(how.contains(Mode::RUSR).then_some(id));
         }

@@ -31,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use crate::FileSystem;
 use crate::callers::process::Process;
 use crate::editors::editors_file::{EditorsFile, Opened};
+use crate::editors::perusal::Parts;
 use crate::editors::rereadings::Rereadings;
 use crate::recent::Recent;
 
@@ -159,6 +160,7 @@ pub(crate) struct Editors {
     pub processes: Table<Process>,
     pub samba_users: Table<u32>,
     pub rereadings: Rereadings,
+    parts: Parts,
     /// For each file that may be the temporary one of a save, who has created it and who has filled it while it was empty. With `mktemp` those differ.
     makers: Recent<Ino, [Option<Process>; 2]>,
     /// The file that each process has created last.
@@ -173,6 +175,7 @@ impl Editors {
             processes: Table::new(Process::may_be_running),
             samba_users: Table::new(|_| true),
             rereadings: Rereadings::new(),
+            parts: Parts::new(),
             makers: Recent::new(MAKERS),
             last_made: Recent::new(MAKERS),
             news: Vec::new(),

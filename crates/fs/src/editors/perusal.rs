@@ -2,24 +2,30 @@
 //!
 //! Only all of it is proof of having seen that version. Over half may be a load that skips what it does not need, and is a guess.
 //! Less is a glance, after which the process still works from what it had. It may write over the very bytes that it has read, though.
+//! Glances through several handles that add up to all of it are a guess too, since a backup that is made in parts would go unnoticed.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
+use hawser_model::Seen;
 use hawser_tree::Basis;
 use serde::de::DeserializeOwned;
 
 use crate::FileSystem;
 use crate::callers::inquiry::Inquiry;
+use crate::callers::process::Process;
 use crate::editors::guess;
 use crate::gate::Device;
 use crate::open::closing::DESCRIPTORS_KNOWN_WITHIN;
 use crate::open::file::State;
 use crate::open::handles::Handle;
 use crate::open::stage::Piece;
+use crate::recent::Recent;
 
 /// Reads that would make more separate ranges than this are not counted.
 const MOST_RANGES: usize = 4096;
+/// How many reloads in parts can be under way.
+const RELOADS: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Share {
@@ -87,6 +93,27 @@ impl Perusal {
     }
 }
 
+/// What each process has read of a newer version than it knew, through all its handles.
+pub(super) struct Parts(Recent<(Process, Seen), Perusal>);
+
+impl Parts {
+    pub fn new() -> Self {
+        Self(Recent::new(RELOADS))
+    }
+
+    /// Returns whether `range` completes the version, after which the count starts again.
+    fn add(&mut self, reload: (Process, Seen), size: u64, range: Range<u64>) -> bool {
+        let so_far = self.0.remove(&reload).filter(|it| it.size == size);
+        let mut total = so_far.unwrap_or_else(|| Perusal::new(size, true));
+        total.add(range);
+        let is_complete = total.share_read() == Share::All;
+        if !is_complete {
+            self.0.insert(reload, total);
+        }
+        is_complete
+    }
+}
+
 impl FileSystem {
     /// Call it before `handle` is given the bytes of `range`.
     pub(crate) async fn note_read(&self, handle: &Handle, range: Range<u64>, is_for_cache: bool) {
@@ -119,11 +146,14 @@ impl FileSystem {
         let mut slot = handle.perusal.lock();
         let Some(perusal) = slot.as_mut() else { return };
         let before = perusal.share_read();
-        perusal.add(range);
+        perusal.add(range.clone());
         perusal.is_mapped |= needs_mapping;
         perusal.may_be_aside |= may_be_aside;
         let (share, may_be_aside) = (perusal.share_read(), perusal.may_be_aside);
-        if share != before && share != Share::Little && !handle.has_written_over() {
+        let is_last_part = share == Share::Little
+            && handle.read_before.is_some_and(|it| it != seen)
+            && self.0.editors.lock().parts.add((editor.process(), seen), perusal.size, range);
+        if (is_last_part || share != before && share != Share::Little) && !handle.has_written_over() {
             slot.take_if(|_| share == Share::All);
             let basis = Basis { seen, may_be_outdated: share != Share::All || may_be_aside };
             self.0.editors.lock().read(editor, name, basis);
@@ -152,7 +182,10 @@ impl FileSystem {
             let reviewed = self.review_rereading(editor, name).await;
             // SQLite knows which of its pages hold nothing.
             let is_partial = |it: &Perusal| it.read_bytes > 0 && !handle.locks_database.load(Relaxed);
-            let lost = handle.perusal.lock().take().filter(is_partial).map(|it| it.share_lost(&kept));
+            let mut slot = handle.perusal.lock();
+            let lost = slot.as_ref().filter(|it| is_partial(it)).map(|it| it.share_lost(&kept));
+            // The unread bytes that this save keeps are at stake in the next.
+            slot.take_if(|_| lost != Some(Share::Nothing));
             let unproven = guess(state.item.seen);
             let basis = match lost {
                 None | Some(Share::Nothing) => reviewed,

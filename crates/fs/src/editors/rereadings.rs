@@ -79,10 +79,13 @@ impl FileSystem {
             _ if is_copied => earlier,
             Some((before, after)) => {
                 let written = after.bytes.saturating_sub(before.bytes);
-                let has_backup = before.empty.iter().any(|file| !after.worked_on.contains(file));
-                match (written >= content.size, has_backup) {
-                    (true, true) => earlier,
-                    (true, false) => unproven,
+                let backups = Vec::from_iter(before.empty.iter().filter(|it| !after.worked_on.contains(it)));
+                // As a lock file is.
+                let is_too_small =
+                    |file| after.sizes.iter().any(|(it, size)| it == file && *size < content.size);
+                match (written >= content.size, !backups.is_empty()) {
+                    (true, true) if !backups.into_iter().all(is_too_small) => earlier,
+                    (true, _) => unproven,
                     // It may be compressed.
                     (false, true) if written > 0 => unproven,
                     (false, _) => return None,

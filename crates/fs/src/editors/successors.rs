@@ -3,7 +3,7 @@
 //! A program has read `hull.dwg`, has written `hull.tmp`, and now moves `hull.dwg` aside. Another site's edit that follows
 //! that move gets a conflict copy under the old name, even if the program or its node dies before `hull.tmp` is in place.
 
-use hawser_model::{Kind, Name};
+use hawser_model::Kind;
 use hawser_replica::Command;
 use hawser_rules::{ends_like_a_backup, is_backup_of};
 use hawser_tree::{At, Companion, Witness, is_lock_name};
@@ -17,9 +17,7 @@ impl FileSystem {
         // No edit follows a file to a backup's name.
         if let Some(file) = self.item_at(from).filter(|_| !is_backup_of(&from.name, &to.name))
             && file.body.kind() == Kind::File
-            && self
-                .successor(editor, name)
-                .is_some_and(|at| at != *from && is_temporary(&at.name, &from.name))
+            && self.successor(editor, name).is_some_and(|at| at != *from && is_temporary(&at, from))
         {
             let witness = Witness::making_way(editor.uid(), file.seen);
             // If the site refuses this, it refuses the call too.
@@ -37,11 +35,16 @@ impl FileSystem {
     }
 }
 
-/// Whether programs give such a `name` to the next version of `document`.
-fn is_temporary(name: &Name, document: &Name) -> bool {
-    let [text, document] = [name, document].map(|it| String::from_utf8_lossy(it.as_bytes()).to_lowercase());
+/// Whether programs keep the next version of `document` in such a place: named after it, or beside it as a temporary file.
+fn is_temporary(file: &At, document: &At) -> bool {
+    let (name, is_beside) = (&file.name, file.dir == document.dir);
+    let [text, document] =
+        [name, &document.name].map(|it| String::from_utf8_lossy(it.as_bytes()).to_lowercase());
     let is_derived = text.trim_start_matches('.').starts_with(&format!("{document}."));
-    (is_derived || ends_like_a_backup(name) || text.contains("tmp") || text.ends_with(".new"))
+    let stem = |name: &str| name.split('.').find(|part| !part.is_empty()).map(str::to_owned);
+    let is_namesake = text.contains(&document) || stem(&text) == stem(&document);
+    let is_scratch = text.contains("tmp") || text.ends_with(".new");
+    (is_derived || is_namesake && ends_like_a_backup(name) || is_scratch && (is_namesake || is_beside))
         && !is_lock_name(name)
         && Companion::of(name).is_none()
 }

@@ -75,7 +75,7 @@ pub(crate) struct Handle {
     pub is_blind: AtomicBool,
     /// The process, and the name that it opened.
     pub(super) document: Option<(Process, Address)>,
-    /// What it has read of a version that was new to its process, until it has read all or has saved.
+    /// What it has read of a version that was new to its process, until it has read all or has saved over the rest.
     pub perusal: Mutex<Option<Perusal>>,
     /// Its reads and writes go past the kernel's cache of pages.
     pub bypasses_cache: bool,
