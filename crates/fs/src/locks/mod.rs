@@ -198,6 +198,7 @@ impl FileSystem {
         range: RangeInclusive<u64>,
     ) -> Result<()> {
         let saved = self.save_for_others(&handle.file, Some(handle)).await;
+        let saved = saved.and(self.save_log_behind(&handle.file, &range).await);
         // Nothing would stop them once the lock is given up. A node that has a lease has heard of any loss.
         if self.0.site.is_locking(handle.file.ino, family, owner) {
             self.0.site.fresh().await;

@@ -319,9 +319,9 @@ impl FileSystem {
             && self.has_just_closed(caller, &to);
         let (from, to) = if is_reversed { (to, from) } else { (from, to) };
         self.outwait_release_of(&from).await;
-        self.bring_bytes_along(&from, &to).await?;
+        self.bring_bytes_along(caller, &from, &to).await?;
         if mode == RenameMode::Exchange {
-            self.bring_bytes_along(&to, &from).await?;
+            self.bring_bytes_along(caller, &to, &from).await?;
         }
         let moving = self.0.site.view().lookup(from.dir, &from.name);
         let attrs_bytes = moving.map_or(0, |item| item.attrs.xattr_bytes());

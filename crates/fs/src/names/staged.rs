@@ -13,7 +13,7 @@ use hawser_tree::{At, Ino, is_lock_name};
 
 use crate::open::file::{OpenFile, State};
 use crate::open::progress::{Change, SAVE_AFTER};
-use crate::{Errno, FileSystem, Result, ToSave};
+use crate::{Caller, Errno, FileSystem, Result, ToSave};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
@@ -88,7 +88,10 @@ impl FileSystem {
     /// Saves, as unfinished, what programs on this node have written to a file.
     pub(crate) async fn save_staged(&self, ino: Ino) -> Result<()> {
         for (_, file) in self.open_as(ino) {
-            if file.state.lock().await.database.is_none() {
+            let database = file.state.lock().await.database;
+            if let Some(database) = database.and_then(|it| self.0.files.get(it)) {
+                self.save_with_companions(&database).await?;
+            } else if database.is_none() {
                 self.collect_mapped_pages(&file).await;
                 if file.state.lock().await.unsaved.is_some() {
                     self.save_unless_refused(&file, &self.turn_to_save(&file).await).await?;
@@ -99,7 +102,7 @@ impl FileSystem {
     }
 
     /// Call it before the file at `from` takes the name `to`.
-    pub(super) async fn bring_bytes_along(&self, from: &At, to: &At) -> Result<()> {
+    pub(super) async fn bring_bytes_along(&self, caller: Caller, from: &At, to: &At) -> Result<()> {
         let Some(file) = self.item_at(from).filter(|it| !it.body.is_directory()) else { return Ok(()) };
         let (site, ino) = (&self.0.site, file.ino);
         self.note_no_write_under_way(ino);
@@ -111,9 +114,10 @@ impl FileSystem {
 
         let Some(ask) = self.0.ask_neighbours.get() else { return Ok(()) };
         let (began, writers) = (Instant::now(), || site.view().tree().writers_elsewhere(ino, site.node()));
-        // The site does not know who has opened an empty file again.
+        // The site does not know who has opened a file again, or has written on after a sync.
         let is_empty = self.item_at(from).is_some_and(|it| it.body == Body::File(Content::EMPTY));
-        if is_empty && writers().is_empty() && self.needs_all_bytes(ino, from, to).await {
+        let is_callers_work = !is_empty && self.has_just_closed(caller, from);
+        if !is_callers_work && writers().is_empty() && self.needs_all_bytes(ino, from, to).await {
             ask(ToSave::File(ino)).await;
             site.fresh().await;
         }

@@ -23,8 +23,8 @@ use crate::{Edit, Errno, FileSystem, LockRequest, Result};
 /// SQLite locks this byte before it touches an index, and until it closes it. A file that merely has
 /// such a name is saved like any other.
 const IN_USE_BYTE: u64 = 128;
-/// Its transactions lock the bytes from here up to that one.
-const FIRST_LOCK_BYTE: u64 = 120;
+/// Its transactions lock the bytes from here up to that one. This is for the one that writes.
+pub(super) const WRITE_LOCK_BYTE: u64 = 120;
 
 /// SQLite's pauses between its tries for an index grow to a third of a second. On a busy machine the calls with which it
 /// then takes the index can need seconds more.
@@ -102,7 +102,7 @@ impl FileSystem {
     /// It may be one that has [lost its name](super::outdated). Its connection maps the same index, which must not start
     /// afresh beneath it.
     pub(crate) async fn database_indexed_by(&self, index: &Handle, request: &LockRequest) -> Option<Ino> {
-        if request.family != Family::Posix || !(FIRST_LOCK_BYTE..=IN_USE_BYTE).contains(request.range.start())
+        if request.family != Family::Posix || !(WRITE_LOCK_BYTE..=IN_USE_BYTE).contains(request.range.start())
         {
             return None;
         }
@@ -167,11 +167,7 @@ impl FileSystem {
         range: &RangeInclusive<u64>,
     ) {
         let (site, file) = (&self.0.site, database.file.ino);
-        let find_index = || {
-            let rows = site.view();
-            let place = rows.tree().shown_place(&rows.stat(file).ok()?)?;
-            self.0.files.get(rows.tree().companion_of(&place, Companion::Index)?.ino)
-        };
+        let find_index = || self.open_companion(file, Companion::Index);
         let ends_lock =
             database.file.is_database.load(Ordering::Relaxed) && range.contains(SHARED_BYTES.start());
         let Some(index) = ends_lock.then(find_index).flatten() else { return };

@@ -1,0 +1,13 @@
+# A pause loses commits that SQLite has confirmed
+Status: fixed
+
+An independent test of the mount, SQLite and Samba found it. In WAL mode with `synchronous=normal`, a row was gone after its node had been paused for over 10 s.
+
+Cause: giving up the index's write lock saved only the index. The log stayed staged for up to 2 s, and was thrown away with the lock.
+
+Fix: that unlock saves the log first. SQLite ignores an error there, so a pause between the last write and the end of that save can still lose that one commit.
+So can [a connection that never unlocks](pause-drops-exclusive-commits.md).
+
+Cost: each commit in WAL mode now takes a save, as with `synchronous=full`. This was not measured.
+
+Test: `tests/defects/clients/pause-drops-confirmed-commits.sh`.
