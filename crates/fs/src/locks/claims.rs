@@ -50,7 +50,7 @@ pub type AskForUses =
 pub enum Use {
     /// It is a program that runs.
     Run,
-    /// It is open for writing, but not by a file server.
+    /// It is open for writing, but not by Samba.
     Write,
     /// Samba has it open for reading, or for something other than its bytes.
     SambaRead,
@@ -58,8 +58,6 @@ pub enum Use {
     SambaWrite,
     /// Samba is deleting, renaming or replacing it, or replacing one of its streams.
     SambaRemove,
-    /// An NFS server has it open for writing, which it does for long after the workstation's close.
-    NfsWrite,
 }
 
 impl Use {
@@ -67,7 +65,6 @@ impl Use {
         match (access.write || access.truncate, process.is_some_and(Process::is_samba)) {
             _ if access.execute => Some(Self::Run),
             (true, true) => Some(Self::SambaWrite),
-            (true, false) if process.is_some_and(Process::is_nfs_server) => Some(Self::NfsWrite),
             (true, false) => Some(Self::Write),
             (false, true) => Some(Self::SambaRead),
             (false, false) => None,
@@ -78,9 +75,7 @@ impl Use {
     /// another node's Samba each open counts as the usual kind, which lets others only read.
     fn is_kept_out_by(self, held: Self, on_another_node: bool) -> bool {
         match (self, held) {
-            (Self::Run, other) | (other, Self::Run) => {
-                matches!(other, Self::Write | Self::SambaWrite | Self::NfsWrite)
-            }
+            (Self::Run, Self::Write | Self::SambaWrite) | (Self::Write | Self::SambaWrite, Self::Run) => true,
             _ => on_another_node && self.is_sambas_change() && held.is_sambas(),
         }
     }

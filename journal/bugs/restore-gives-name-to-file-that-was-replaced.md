@@ -1,0 +1,8 @@
+# After a file is moved over another and deleted at once, `restore` brings back the one that it replaced
+Status: open
+
+**Found by** an independent test of the history.
+**How it showed.** A script moves the new revision over a drawing, and a clean-up deletes the drawing just afterwards. `hawser restore` brings back the old revision. The new one is not found under its earlier name either. A restore of the folder makes it a conflict copy. In the control four seconds lie between the move and the delete.
+**Cause.** crates/tree/src/local/seal.rs logs the move and both deletes together. node/src/restore/choice.rs, `holder`, then takes the replaced file for the name's last holder.
+**Fix.** None has been tried.
+**Test.** `tests/defects/commands/restore-gives-name-to-file-that-was-replaced.sh`, which is expected to fail.
