@@ -77,7 +77,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (717)
+## Fixed (718)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -458,6 +458,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [other-nodes-rename-ignores-refused-save](other-nodes-rename-ignores-refused-save.md): A rename on another node goes ahead without writes that were refused
 - [other-nodes-rename-leaves-writes-behind](other-nodes-rename-leaves-writes-behind.md): A rename on another node leaves a file's last writes behind
 - [other-nodes-rewrite-drops-earlier-writes](other-nodes-rewrite-drops-earlier-writes.md): Rotating a log on one node dropped the lines that were staged on another
+- [other-threads-file-turns-reload-into-conflict](other-threads-file-turns-reload-into-conflict.md): Another thread's new file turns an editor's reload into a conflict
 - [overlapping-locks-withhold-all-later-saves](overlapping-locks-withhold-all-later-saves.md): After two locks had overlapped once, no unlock sent the file to other sites
 - [overwrite-through-duplicate-undoes-its-saves](overwrite-through-duplicate-undoes-its-saves.md): A program that overwrote a file again and again through duplicates of one descriptor lost its saves in a crash
 - [own-move-makes-needless-copy](own-move-makes-needless-copy.md): A program that moves another site's file to a name, and then saves there, makes a copy

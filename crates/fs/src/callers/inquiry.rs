@@ -32,7 +32,7 @@ pub(crate) enum Inquiry {
     OpenAs { pid: u32, device: Device, path: Vec<u8> },
     IsShellOrFlock { thread: u32 },
     MayCreate { thread: u32 },
-    Outputs { pid: u32, device: Device },
+    Outputs { pid: u32, thread: u32, device: Device },
     HasMapped { pid: u32, device: Device, inode: u64 },
 }
 
@@ -51,7 +51,7 @@ impl Inquiry {
             }
             Self::IsShellOrFlock { thread } => codec::encode(&is_shell_or_flock(thread)),
             Self::MayCreate { thread } => codec::encode(&may_create(thread)),
-            Self::Outputs { pid, device } => codec::encode(&outputs(pid, device)),
+            Self::Outputs { pid, thread, device } => codec::encode(&outputs(pid, thread, device)),
             Self::HasMapped { pid, device, inode } => codec::encode(&has_mapped(pid, device, inode)),
             Self::IsClosing { thread } => codec::encode(&is_closing(thread)),
             Self::IsReadingLink { thread } => codec::encode(&is_reading_link(thread)),

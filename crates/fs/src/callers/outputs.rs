@@ -20,6 +20,8 @@ const NEW_FOR_SECONDS: u64 = 60;
 pub(crate) struct Outputs {
     /// All that it has ever written, to anything.
     pub bytes: u64,
+    /// One thread's part of that, unless it has ended.
+    pub threads_bytes: Option<u64>,
     /// The new, empty files that it has open for writing.
     pub empty: Vec<(Device, u64)>,
     /// The files that it has open for both reading and writing.
@@ -29,11 +31,16 @@ pub(crate) struct Outputs {
 }
 
 /// `None` if the process is hidden.
-pub(crate) fn outputs(pid: u32, mount: Device) -> Option<Outputs> {
-    let counts = as_owner_if_refused(&format!("/proc/{pid}/io"), |path| fs::read_to_string(path))?;
-    let bytes = counts.lines().find_map(|line| line.strip_prefix("wchar:"))?.trim().parse().ok()?;
+pub(crate) fn outputs(pid: u32, thread: u32, mount: Device) -> Option<Outputs> {
+    let written = |path: String| {
+        let counts = as_owner_if_refused(&path, |path| fs::read_to_string(path))?;
+        counts.lines().find_map(|line| line.strip_prefix("wchar:"))?.trim().parse().ok()
+    };
+    let (bytes, threads_bytes) =
+        (written(format!("/proc/{pid}/io"))?, written(format!("/proc/{pid}/task/{thread}/io")));
     let now = SystemTime::now().duration_since(UNIX_EPOCH).ok()?.as_secs() as i64;
-    let mut outputs = Outputs { bytes, empty: Vec::new(), worked_on: Vec::new(), sizes: Vec::new() };
+    let mut outputs =
+        Outputs { bytes, threads_bytes, empty: Vec::new(), worked_on: Vec::new(), sizes: Vec::new() };
     for descriptor in fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten() {
         // The link's own mode tells how the file is open.
         let how = Mode::from_raw_mode(descriptor.metadata().map_or(0, |it| it.permissions().mode()));

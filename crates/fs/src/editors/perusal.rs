@@ -137,7 +137,7 @@ impl FileSystem {
                 return;
             }
             let item = handle.file.state.lock().await.item.clone();
-            self.begin_rereading(editor, name, &item).await;
+            self.begin_rereading(editor, handle.thread, name, &item).await;
             handle.has_read();
             may_be_aside |= editor.process().is_rsync();
             may_be_aside |= handle.read_before.is_some() && self.has_opened_output_since(handle);

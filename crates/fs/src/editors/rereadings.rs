@@ -3,7 +3,7 @@
 //! A process that knew an earlier version reads another site's newer one. Only what it then does with the bytes says why.
 //! So the reading is reviewed when the process next opens the file to read it, or is about to replace or remove it:
 //!
-//! - it has copied them to another file, which it is not working on: it still has the earlier version, and its save leaves a copy;
+//! - the thread that read them has copied them to another file, which it is not working on: it still has the earlier version, and its save leaves a copy;
 //! - it has written enough outside the mount to have done so, or that cannot be known: its save leaves a record;
 //! - otherwise the reading stands.
 
@@ -23,6 +23,7 @@ const UNREVIEWED: usize = 1 << 16;
 struct Rereading {
     earlier: Sighting,
     content: Content,
+    thread: u32,
     /// As the reading began.
     outputs: Option<Outputs>,
 }
@@ -54,16 +55,17 @@ impl Rereadings {
 }
 
 impl FileSystem {
-    /// Call it before `editor` reads the first bytes of `file`.
-    pub(super) async fn begin_rereading(&self, editor: Editor, name: Address, file: &Item) {
+    /// Call it before `editor` reads the first bytes of `file`, which `thread` has opened.
+    pub(super) async fn begin_rereading(&self, editor: Editor, thread: u32, name: Address, file: &Item) {
         let earlier =
             self.0.editors.lock().sighting(editor, name).filter(|it| !it.is_first_look_at(file.seen));
         if let (Some(earlier), &Body::File(content)) = (earlier, &file.body)
             && self.0.site.view().tree().may_hold_foreign_work(file)
         {
-            let outputs = self.outputs_of(editor.process).await;
+            let outputs = self.outputs_of(editor.process, thread).await;
             let Rereadings { unreviewed, is_copied, .. } = &mut self.0.editors.lock().rereadings;
-            unreviewed.insert((editor.process, file.seen), Rereading { earlier, content, outputs }.into());
+            unreviewed
+                .insert((editor.process, file.seen), Rereading { earlier, content, thread, outputs }.into());
             is_copied.insert((editor.process, content), false);
         }
     }
@@ -71,20 +73,23 @@ impl FileSystem {
     /// Reviews what `editor` last read under `name`. Returns its basis, if that has changed.
     pub(crate) async fn review_rereading(&self, editor: Editor, name: Address) -> Option<Basis> {
         let (process, now) = (editor.process, self.0.editors.lock().sighting(editor, name)?);
-        let Rereading { earlier, content, outputs } =
+        let Rereading { earlier, content, thread, outputs } =
             *self.0.editors.lock().rereadings.unreviewed.remove(&(process, now.basis.seen))?;
         let is_copied = self.0.editors.lock().rereadings.is_copied.get(&(process, content)) == Some(&true);
         let unproven = Sighting { basis: guess(now.basis.seen), ..now };
-        let sighting = match outputs.zip(self.outputs_of(process).await) {
+        let sighting = match outputs.zip(self.outputs_of(process, thread).await) {
             _ if is_copied => earlier,
             Some((before, after)) => {
                 let written = after.bytes.saturating_sub(before.bytes);
+                // Another thread's new file is no backup of this reading.
+                let is_by_reader = (before.threads_bytes.zip(after.threads_bytes))
+                    .is_some_and(|(before, after)| after.saturating_sub(before) >= content.size);
                 let backups = Vec::from_iter(before.empty.iter().filter(|it| !after.worked_on.contains(it)));
                 // As a lock file is.
                 let is_too_small =
                     |file| after.sizes.iter().any(|(it, size)| it == file && *size < content.size);
                 match (written >= content.size, !backups.is_empty()) {
-                    (true, true) if !backups.into_iter().all(is_too_small) => earlier,
+                    (true, true) if is_by_reader && !backups.into_iter().all(is_too_small) => earlier,
                     (true, _) => unproven,
                     // It may be compressed.
                     (false, true) if written > 0 => unproven,
@@ -98,15 +103,16 @@ impl FileSystem {
     }
 
     /// Without what it has written to the mount. A server's say nothing of its clients.
-    async fn outputs_of(&self, process: Process) -> Option<Outputs> {
+    async fn outputs_of(&self, process: Process, thread: u32) -> Option<Outputs> {
         if process.is_samba() || process.is_nfs_server() {
             return None;
         }
         let all: Outputs =
-            self.look_at_process(|device| Inquiry::Outputs { pid: process.pid(), device }).await?;
+            self.look_at_process(|device| Inquiry::Outputs { pid: process.pid(), thread, device }).await?;
         let written = &mut self.0.editors.lock().rereadings.written;
         let here = written.get(&process).copied().unwrap_or_default();
         written.insert(process, here);
-        Some(Outputs { bytes: all.bytes.saturating_sub(here), ..all })
+        let threads_bytes = all.threads_bytes.map(|bytes| bytes.saturating_sub(here));
+        Some(Outputs { bytes: all.bytes.saturating_sub(here), threads_bytes, ..all })
     }
 }

@@ -64,6 +64,8 @@ pub(crate) struct Handle {
     pub access: Access,
     pub claim: Mutex<Option<Claim>>,
     pub process: Option<Process>,
+    /// The thread that opened it.
+    pub thread: u32,
     /// Who last wrote through it. It may have been handed on to any number of processes.
     pub(super) writer: Mutex<Program>,
     pub by_real_name: bool,

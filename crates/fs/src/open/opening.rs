@@ -183,6 +183,7 @@ impl FileSystem {
             id,
             file: file.clone(),
             uid: caller.uid,
+            thread: caller.thread,
             access,
             process,
             writer: Mutex::new(Program::of(caller.uid, process)),
