@@ -19,10 +19,12 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (55)
+## Open, and not reached (59)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
+- [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
+- [chown-to-self-takes-members-part](chown-to-self-takes-members-part.md): The shown owner of a group's merged folder can take another member's part with `chown`
 - [crash-undoes-confirmed-delete](crash-undoes-confirmed-delete.md): A crash undoes a delete if the name was made again within 2 s
 - [damage-beyond-a-thousand-files-blocks-waits](damage-beyond-a-thousand-files-blocks-waits.md): With over 1,000 damaged files that were never sent, `wait` does not return
 - [damaged-node-on-full-disk-never-returns](damaged-node-on-full-disk-never-returns.md): A node with damaged metadata and a nearly full disk never catches up
@@ -44,6 +46,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
 - [pause-drops-exclusive-commits](pause-drops-exclusive-commits.md): A pause loses unsynced commits of a connection that never unlocks
 - [refused-seed-leaves-a-member-behind](refused-seed-leaves-a-member-behind.md): A join from a damaged seed is refused, but leaves a member that has no node
+- [repeated-setfacl-undoes-another-sites-chmod](repeated-setfacl-undoes-another-sites-chmod.md): Repeating an earlier `setfacl` undoes another site's `chmod`, and opens the file
 - [replaced-backup-becomes-new-file](replaced-backup-becomes-new-file.md): Replacing a backup within 2 s of deleting and rewriting its document can make it a new file, with no history
 - [replaced-file-leaves-directory-its-old-date](replaced-file-leaves-directory-its-old-date.md): At other sites, a directory whose date was once set keeps it when a file in it is replaced
 - [restore-after-undelete-returns-file-to-former-owner](restore-after-undelete-returns-file-to-former-owner.md): Once a file has been deleted and restored, `restore --version` gives it back to a former owner
@@ -59,6 +62,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [samba-rename-moves-another-file](samba-rename-moves-another-file.md): A rename through Samba moves another file
 - [save-under-other-spelling-undoes-move](save-under-other-spelling-undoes-move.md): A save under another spelling undoes another site's move
 - [scratch-drawings-raise-destruction](scratch-drawings-raise-destruction.md): Hundreds of short-lived scratch drawings raise a false `destruction` alarm
+- [setfacl-drops-another-sites-set-group-id](setfacl-drops-another-sites-set-group-id.md): `setfacl` undoes, with no record, bits that another site has added to the mode
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
@@ -77,7 +81,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (718)
+## Fixed (719)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -692,6 +696,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [shortened-object-makes-node-disown-its-bucket](shortened-object-makes-node-disown-its-bucket.md): An object that was cut short stopped a node from freeing room in its bucket
 - [shrinking-save-reads-as-zeros](shrinking-save-reads-as-zeros.md): A read during a shorter save gave zeros
 - [shutdown-beside-full-node-drops-open-files](shutdown-beside-full-node-drops-open-files.md): Shutting a site down beside a full node lost the writes to open files
+- [shutdown-with-many-handles-drops-last-writes](shutdown-with-many-handles-drops-last-writes.md): Stopping a site node by node loses writes on a node with many open files
 - [simulator-misjudges-rare-histories](simulator-misjudges-rare-histories.md): The simulator's checks object to four histories that seem sound
 - [simulator-misjudges-shortened-copy](simulator-misjudges-shortened-copy.md): The simulator reports a lost save when copies with shortened names are deleted
 - [site-rebuilt-from-old-seed-plays-primary](site-rebuilt-from-old-seed-plays-primary.md): A site that is rebuilt from its own old seed takes itself for the primary

@@ -95,13 +95,12 @@ impl Node {
         later: &mut mpsc::UnboundedReceiver<Farewell>,
     ) {
         let Farewell { from, may_go } = farewell;
+        // First, since the pages of mappings may take longer than the neighbour waits. And those that stay may have room
+        // for less than is unsaved here, or a disk whose failure has yet to show.
+        let _ = timeout(SAVE_LIMIT / 2, mount.file_system().save_all()).await;
         if self.majority_stays(Some(from)).await {
-            // Those that stay may have room for less than is unsaved here, or a disk whose failure has yet to show.
-            let _ = timeout(SAVE_LIMIT / 2, mount.file_system().save_all()).await;
-            if self.majority_stays(Some(from)).await {
-                let _ = may_go.send(());
-                return;
-            }
+            let _ = may_go.send(());
+            return;
         }
         self.pause_and_save(mount, Reason::NoMajority).await;
         let _ = may_go.send(());

@@ -23,6 +23,7 @@ mod vacated;
 mod watchdog;
 mod xattrs;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::AsFd;
@@ -233,8 +234,9 @@ impl Mount {
             sleep(LAST_RELEASES / 100).await;
         }
         // The kernel writes the pages of a mapping back before it drops them.
-        for handle in fs.0.handles.those(|handle| handle.could_be_mapped()) {
-            let (cache, id) = (self.cache.clone(), INodeNo(handle.file.ino.0));
+        let mappers = fs.0.handles.those(|handle| handle.could_be_mapped());
+        for file in BTreeSet::from_iter(mappers.iter().map(|handle| handle.file.ino)) {
+            let (cache, id) = (self.cache.clone(), INodeNo(file.0));
             // This process could not end while the kernel waited for it, as it would without a majority.
             fs.0.site.confirmed().await;
             // It fails only if the mount is gone.
