@@ -57,7 +57,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K39 | Two programs at one site make a needless copy | Fixed | `one-site-makes-needless-copy` |
 | K40 | Renumbering within 2 s passes for a save | Open | No script |
 | K41 | `RWF_APPEND` is misplaced | Open | `hidden-append-by-flag-is-misplaced`. No fix is possible from the request alone. [Other ways were not ruled out](#the-arguments-that-no-fix-is-possible) |
-| K42 | A copied database lands before its journal | Fixed | `copied-database-lands-before-its-journal`. Merged directories were not tried |
+| K42 | A copied database lands before its journal | Open | `copied-database-lands-before-its-journal`. Merged directories were not tried |
 | K43 | Old disks serve an old tree | Open | No script |
 | K44 | Nodes differ after a power cut and an upgrade | Fixed | `nor_does_one_whose_own_log_has_it_after_a_power_cut`, and [four runs with the real programs](formats.md) |
 | K45 | A second import overlooks a lost attribute | Fixed | `second-import-overlooks-lost-attribute` |

@@ -2,30 +2,10 @@
 //!
 //! SQLite finds them by the name that it was given. So a conflict copy's are beside the name that it is shown under.
 
-use hawser_model::{Name, ObjectId, Place, Seen, SiteId};
+use hawser_model::{Name, Place, Seen};
 
-use crate::shown::record::Record;
-use crate::storage::{Key, Table};
 use crate::view::Thing;
 use crate::{Ino, Item, View};
-
-/// This begins the rows of `Table::Locked` that list the logs and journals which are incoming.
-const INCOMING_ROW: &[u8] = b"j";
-
-pub(super) fn incoming_log_key(id: ObjectId) -> Key {
-    Key::new().bytes(INCOMING_ROW).version(id.0)
-}
-
-impl Record {
-    /// For each log or journal that is incoming, the site that saved it and the place of its database.
-    pub(super) fn incoming_logs(&self) -> impl Iterator<Item = (SiteId, Place)> {
-        self.incoming().filter_map(|branch| {
-            let (_, name) =
-                Companion::of(&branch.place.name).filter(|(kind, _)| *kind != Companion::Index)?;
-            Some((branch.head.by.site, Place { name, ..branch.place }))
-        })
-    }
-}
 
 /// What a file beside a database is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -99,17 +79,6 @@ impl View<'_> {
         self.companion_of(&self.shown_place(&database)?, Companion::Wal)?;
         let mut logged = self.readable_of(database.seen.object).into_iter().map(|(seen, _)| seen);
         logged.find(|seen| seen.version.origin.site == self.site())
-    }
-
-    /// [`Record::incoming_logs`] of all objects, less this site's own.
-    pub(super) fn incoming_logs(&self) -> Vec<(ObjectId, SiteId, Place)> {
-        let mut logs = Vec::new();
-        for (key, _) in self.rows.scan(Table::Locked, INCOMING_ROW, INCOMING_ROW) {
-            let id = Key::split_object(&key[INCOMING_ROW.len()..]).0;
-            logs.extend(self.record(id).incoming_logs().map(|(site, place)| (id, site, place)));
-        }
-        logs.retain(|(_, site, _)| *site != self.site());
-        logs
     }
 
     pub(crate) fn file_at(&self, place: &Place) -> Option<Thing> {

@@ -9,10 +9,8 @@
 //!   written into the database. It would corrupt any other version;
 //! - a companion whose database is incoming, locked or not. Removing `db-wal` needs no bytes, so it
 //!   would otherwise show before the `db` into which its commits were copied;
-//! - a database that has landed ahead of the log or journal that was saved with it, and would lack commits or have half of one;
 //! - a file that goes because it was renamed over a frozen one. Its bytes would be shown nowhere;
 //! - a file that goes because one whose bytes are still on their way was moved over it. The name would be missing;
-//! - a file that becomes a conflict copy in favour of another whose bytes are still on their way, and that other if it had a name;
 //! - a file that goes because a version of it, whose bytes are still on their way, has become a backup. It is shown in
 //!   that one's stead, as if it had been moved;
 //! - a file that goes because another site has withdrawn its own side of a conflict, while the other side is on its way;
@@ -48,7 +46,7 @@ const FORGOTTEN_ROW: &[u8] = b"o";
 enum Cause {
     /// The end of the locks on this file.
     Lock(Ino),
-    /// The bytes of this database or log, of this file that was moved over them, or of this backup of theirs.
+    /// The bytes of this database, of this file that was moved over them, or of this backup of theirs.
     Incoming(ObjectId),
     /// The object's own bytes, since the version that it shows is forgotten.
     Forgotten(ObjectId),
@@ -155,7 +153,6 @@ impl Tree<'_> {
                 !lock.is_some_and(|face| self.freeze(*id, was, Cause::Lock(face.ino)))
             });
         }
-        self.freeze_databases_ahead_of_logs(&mut changed);
         let is_companion = |face: &Face| Companion::of(&face.place.name).is_some();
         let mut exposed = if keeps_any { Vec::from_iter(&changed) } else { self.without_the_plain(&changed) };
         exposed.retain(|(_, was)| keeps_any || was.is_empty() || was.iter().any(is_companion));
@@ -174,7 +171,6 @@ impl Tree<'_> {
         }
         frozen.iter().for_each(|id| drop(changed.remove(id)));
         self.freeze_files_moved_over(&mut changed);
-        self.freeze_files_displaced(&mut changed);
         self.freeze_files_backed_up(&mut changed);
         let withdrawn = self.view().map(&self.without_the_plain(&changed), |view, (id, was)| {
             let is_early = |old| view.is_withdrawn_early(old) && !view.decoded(**id).has_left_regardless(old);
@@ -203,27 +199,6 @@ impl Tree<'_> {
         changed.iter().filter(|(id, _)| !self.touched.plain.contains(id)).collect()
     }
 
-    /// Keeps back new bytes of a database while a log or journal that the same site has saved beside it is on its way.
-    fn freeze_databases_ahead_of_logs(&mut self, changed: &mut BTreeMap<ObjectId, Vec<Face>>) {
-        if self.header.totals.incoming_files == 0 || changed.is_empty() {
-            return;
-        }
-        for (log, author, place) in self.view().incoming_logs() {
-            for id in BTreeSet::from_iter(self.view().tenants_at(&place).into_iter().map(|it| it.object)) {
-                let (Some(was), view) = (changed.get(&id), self.view()) else { continue };
-                let is_ahead =
-                    |is: &Face| is.author.site == author && was.iter().all(|was| was.body != is.body);
-                // Under a lock it is frozen in any case, and comes here again when that ends.
-                let must_wait = view.record(id).faces(id).iter().any(is_ahead)
-                    && view.is_late(log, changed)
-                    && view.lock_over(&place).is_none();
-                if must_wait && self.freeze(id, was, Cause::Incoming(log)) {
-                    changed.remove(&id);
-                }
-            }
-        }
-    }
-
     /// Keeps the files that were deleted by the entry that moved another to their name, if that shows nothing yet.
     fn freeze_files_moved_over(&mut self, changed: &mut BTreeMap<ObjectId, Vec<Face>>) {
         let mut taken = HashMap::new();
@@ -247,50 +222,6 @@ impl Tree<'_> {
             });
             !newcomer.is_some_and(|newcomer| self.freeze(*id, was, Cause::Incoming(*newcomer)))
         });
-    }
-
-    /// Keeps the files that were pinned away from a name which they held, until the save that took it can be shown.
-    /// The name would be missing, or go to an older conflict copy.
-    fn freeze_files_displaced(&mut self, changed: &mut BTreeMap<ObjectId, Vec<Face>>) {
-        if self.header.totals.incoming_files == 0 {
-            return;
-        }
-        let view = self.view();
-        let pinned = view.map(&self.without_the_plain(changed), |view, &(&id, was)| {
-            let is = view.record(id).faces(id);
-            let pin = |old: &Face| {
-                let is_pinned = |new: &&Face| {
-                    (new.line, new.pinned_from.as_ref()) == (old.line, Some(&old.place.name))
-                        && new.place != old.place
-                };
-                Some((old.clone(), is.iter().find(is_pinned)?.arrival))
-            };
-            Vec::from_iter(was.iter().filter_map(pin))
-        });
-        let held_it = |old: &Face| View::new(self.txn.below()).thing(old.ino).is_ok_and(|it| it.holds_place);
-        let mut left = HashMap::<_, Vec<_>>::new();
-        for (old, pin) in pinned.into_iter().flatten().filter(|(old, _)| held_it(old)) {
-            left.entry(self.name_row(&old.place).1).or_default().push((old.seen.object, pin));
-        }
-        let wanting = self.touched.events().filter(|_| !left.is_empty()).filter_map(wanted_by);
-        for winner in BTreeSet::from_iter(wanting) {
-            let record = self.view().record(winner);
-            for Branch { place, arrival, head, .. } in record.incoming() {
-                let is_shown = |face: &Face| face.place == *place && face.saved_at >= arrival.lamport;
-                if head.lamport < arrival.lamport || record.sealed_faces(winner).iter().any(is_shown) {
-                    continue;
-                }
-                let losers =
-                    left.get(&self.name_row(place).1).into_iter().flatten().filter(|(loser, pin)| {
-                        *loser != winner && pin.by.site == arrival.by.site && pin.lamport <= arrival.lamport
-                    });
-                for id in losers.flat_map(|(loser, _)| [*loser, winner]) {
-                    if changed.get(&id).is_some_and(|was| self.freeze(id, was, Cause::Incoming(winner))) {
-                        changed.remove(&id);
-                    }
-                }
-            }
-        }
     }
 
     /// Keeps the files that were deleted by the entry that made a backup of a later version, if that shows nothing yet.
@@ -645,19 +576,17 @@ impl View<'_> {
         };
         lock_at(place).or_else(|| {
             let database = Place { name: Companion::of(&place.name)?.1, ..*place };
-            let is_late = |id: &ObjectId| self.is_late(*id, changed);
+            // A database that is saved faster than it can be sent is always incoming, and moves on all the same.
+            let is_late = |id: &ObjectId| {
+                let record = self.record(*id);
+                let is_new = |was: &Vec<Face>| {
+                    record.faces(*id).iter().any(|is| was.iter().all(|was| was.body != is.body))
+                };
+                !changed.get(id).is_some_and(is_new) && record.incoming().next().is_some()
+            };
             let late = || self.tenants_at(&database).into_iter().map(|tenant| tenant.object).find(is_late);
             lock_at(&database).or_else(|| late().map(Cause::Incoming))
         })
-    }
-
-    /// Whether a file is incoming, and has not just got new bytes. One that is saved faster than it can be sent is always
-    /// incoming, and moves on all the same.
-    fn is_late(&self, id: ObjectId, changed: &BTreeMap<ObjectId, Vec<Face>>) -> bool {
-        let record = self.record(id);
-        let is_new =
-            |was: &Vec<Face>| record.faces(id).iter().any(|is| was.iter().all(|was| was.body != is.body));
-        !changed.get(&id).is_some_and(is_new) && record.incoming().next().is_some()
     }
 
     pub(crate) fn tenants_at(&self, place: &Place) -> Vec<crate::shown::index::Tenant> {

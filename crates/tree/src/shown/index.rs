@@ -11,7 +11,6 @@ use hawser_rules::Branch;
 use serde::{Deserialize, Serialize};
 
 use crate::local::{confined_key, stray_key};
-use crate::shown::companion::incoming_log_key;
 use crate::shown::depth::parent_of;
 use crate::shown::face::Face;
 use crate::shown::newcomers::Newcomer;
@@ -88,7 +87,6 @@ impl Tree<'_> {
         self.index_backups(id, old, &mut new);
         self.touched.awaited.exchange(old, &new);
         self.touched.newcomers.extend(Newcomer::of(self.header.origin.site, id, old, &new));
-        self.touched.newcomers.extend(Newcomer::of_archive(self.header.origin.site, id, old, &new));
         self.touched.conflicts |= old.frozen.is_some() != new.frozen.is_some();
         self.touched.forsaken.extend(new.forsaken(id, &was));
 
@@ -97,8 +95,6 @@ impl Tree<'_> {
         let noted = |faces: &[Face]| faces.iter().any(Face::is_noted);
         let seeks = |record: &Record| record.incoming().chain(record.missing()).next().is_some();
         self.flag(Table::Incoming, &Key::of(id), seeks(old), seeks(&new));
-        let is_log = |record: &Record| record.incoming_logs().next().is_some();
-        self.flag(Table::Locked, &incoming_log_key(id), is_log(old), is_log(&new));
         self.flag(Table::Unstored, &Key::of(id), old_share.unstored_files > 0, new_share.unstored_files > 0);
         self.flag(Table::Hiding, &Key::of(id), old_share.hiding > 0, new_share.hiding > 0);
         let is_missing = old.missing().chain(new.missing()).next().is_some();

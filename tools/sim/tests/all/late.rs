@@ -13,13 +13,3 @@ fn a_fork_that_is_still_at_sea_hides_no_third_sites_move_or_delete() {
         .step(Step::Talk(SKARV, BERGEN));
     story.at(TERNE, &[mv("f", "moved"), rm("g")]).meet(TERNE, BERGEN).shows(BERGEN, &["moved=f2"]).settle();
 }
-
-#[test]
-fn a_database_is_not_shown_ahead_of_its_log_or_journal() {
-    for log in ["db-wal", "db-journal"] {
-        let story = Story::after(&[]).at(BERGEN, &[write("db", "pages"), write(log, "more")]);
-        let story =
-            story.step(Step::Talk(SKARV, BERGEN)).step(Step::Fetch(SKARV, BERGEN, 1)).step(Step::Land(SKARV));
-        story.shows(SKARV, &[]).meet(SKARV, BERGEN).shows(SKARV, &["db=pages", &format!("{log}=more")]);
-    }
-}

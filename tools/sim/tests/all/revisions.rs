@@ -57,21 +57,6 @@ fn a_folder_that_is_replaced_keeps_its_files_unless_it_would_take_the_new_ones_n
 }
 
 #[test]
-fn all_that_was_packed_stays_until_every_part_of_the_archive_has_landed() {
-    let names = Vec::from_iter((0..20).map(|n| format!("loose{n}")));
-    let story = Story::after(&Vec::from_iter(names.iter().map(|name| write(name, name))));
-    let story = story.at(BERGEN, &[write("all.pack", "pack"), write("all.idx", "index")]);
-    let story =
-        hears(story, &Vec::from_iter(names.iter().map(|name| rm(name)))).step(Step::Talk(TERNE, BERGEN));
-    let story = [(SKARV, 1), (TERNE, 2)].into_iter().fold(story, |story, (site, part)| {
-        let story = story.step(Step::Fetch(site, BERGEN, part)).step(Step::Land(site));
-        assert_eq!(story.0.shown(site).listing().len(), names.len() + 1);
-        story
-    });
-    story.settle().ends_with(&["all.idx=index", "all.pack=pack"], &[]);
-}
-
-#[test]
 fn seeds_with_revisions_keep_every_promise() {
     let report = hawser_sim::run_seeds(REVISION_SEEDS.start..REVISION_SEEDS.start + 300, 1);
     if let Some(failure) = report.failures.into_iter().next() {
