@@ -473,6 +473,12 @@ By a reader who had written none of them. Two are refused, and one in part. Noth
 Pause the leader, call `close`, and kill the writer's node 40 ms later. The `close` fails with `ECONNABORTED`. The reader then gets 32 old bytes, and once the leader has resumed, 11,968 new ones.
 That happened in four tries of four, and all three nodes ended with the new version. Killed before the `close`, which then fails with `ENOTCONN`, the save never showed, in two of two. The excuse covers that case too.
 
+## `LateBytes`, in 17ed7d4c
+
+**Refused by a reader who had not written it: the excuse is too wide.** It took a third site's delete of any branch, however old. Now the delete must cover the version that was shown.
+But it should also excuse only a site that never had the fork, and it still goes by the log's keepers, as the product does. So it passes `renamed-copy-leaves-name-missing`.
+That part is not mended, and belongs with the fix of that bug.
+
 ## After e6ecd185
 
 By a reader who had written none of them. Nothing was built, so Rust tests were only read.

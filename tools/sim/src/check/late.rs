@@ -1,6 +1,7 @@
 //! A name does not vanish only because bytes are late.
 
 use hawser_model::ObjectId;
+use hawser_rules::Position;
 use hawser_tree::{View, Want};
 
 use super::{Checked, Promise::LateBytes, ensure};
@@ -41,8 +42,13 @@ fn is_third_sites_doing(view: &View, file: &Node, want: &Want) -> bool {
     let Some((own, fork)) = view.branch_of(file.item.seen).zip(view.branch_of(want.seen)) else {
         return false;
     };
-    let branches = view.object(want.seen.object).into_iter().flat_map(|object| object.branches);
-    let deletes = branches.filter_map(|it| it.dismissed).map(|it| (it.by.site, it.lamport));
+    let Some(object) = view.object(file.item.seen.object) else { return false };
+    let Some(shown) = view.find(&object, file.item.seen) else { return false };
+    let deletes = object.branches.iter().enumerate().filter_map(|(branch, it)| {
+        let delete = it.dismissed?;
+        let covers_it = object.descends(Position { branch, depth: delete.depth }, shown.position());
+        covers_it.then_some((delete.by.site, delete.lamport))
+    });
     let is_renamed = own.place != file.item.place && own.pinned_from.is_none();
     let mut deeds = deletes.chain(is_renamed.then_some((own.arrival.by.site, own.arrival.lamport)));
     !want.stored
