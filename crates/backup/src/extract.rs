@@ -38,7 +38,9 @@ impl Backup<'_> {
                 let mut others = view.whole_database(&item);
                 others.retain(|it| it.ino != item.ino && !item.body.is_directory());
                 let others = others.iter().filter_map(|it| Some(listed(view.locate(it.ino)?.name, it)));
-                way.push(Vec::from_iter(others.chain([listed(name.clone(), &item)])));
+                // Where case is ignored, a database must still be spelt like its log.
+                let spelling = view.locate(item.ino).map_or_else(|| name.clone(), |at| at.name);
+                way.push(Vec::from_iter(others.chain([listed(spelling, &item)])));
                 dir = item.ino;
             }
             Ok((view.stat(Ino::ROOT).map_err(absent)?, way))

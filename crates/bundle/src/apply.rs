@@ -69,7 +69,7 @@ pub async fn apply(
     let (note, paths) = (Note::open(notes, "apply")?, part::gather(dirs)?);
     progress.send_modify(|progress| part::note_gaps(&paths, progress));
     let mut done: BTreeSet<OsString> = note.load().unwrap_or_default();
-    let mut early = Early::load(note.beside("early")?);
+    let mut early = Early::load(&note)?;
     let (broken, batches, batches_bytes, file, whole, is_early) = Default::default();
     let mut applier = Applier {
         site,

@@ -57,24 +57,36 @@ impl Spares {
 pub(crate) struct Early {
     note: Note,
     parts: BTreeSet<Place>,
+    read_note: Note,
+    /// The last bundle's parts that have been read. One with only the middle of a file is not early, whenever it comes.
+    read: BTreeSet<Place>,
 }
 
 impl Early {
-    pub fn load(note: Note) -> Self {
-        Self { parts: note.load().unwrap_or_default(), note }
+    pub fn load(beside: &Note) -> Result<Self, Error> {
+        let (note, read_note) = (beside.beside("early")?, beside.beside("read")?);
+        let (parts, read) = (note.load().unwrap_or_default(), read_note.load().unwrap_or_default());
+        Ok(Self { note, parts, read_note, read })
     }
 
     /// Records how the latest reading of a part has ended.
     pub fn set(&mut self, path: &Path, is_early: bool) -> Result<(), Error> {
         let Some(part) = part::place(path).map(|(bundle, number, _)| (bundle, number)) else { return Ok(()) };
+        if self.read.insert(part.clone()) {
+            self.read.retain(|other| other.0 == part.0);
+            self.read_note.save(&self.read)?;
+        }
         let is_news = if is_early { self.parts.insert(part) } else { self.parts.remove(&part) };
         if is_news { self.note.save(&self.parts) } else { Ok(()) }
     }
 
-    /// The part after the one at `applied`, if that is early and its turn has now come.
+    /// The first early part after the one at `applied`, if all between have been read, so that its turn has come.
     pub fn due_after(&self, applied: &Path) -> Option<Place> {
         let (bundle, number, _) = part::place(applied)?;
-        let next = (bundle.clone(), number.checked_add(1)?);
+        let mut next = (bundle.clone(), number.checked_add(1)?);
+        while self.read.contains(&next) && !self.parts.contains(&next) {
+            next.1 = next.1.checked_add(1)?;
+        }
         (self.parts.contains(&next) && !self.parts.contains(&(bundle, number))).then_some(next)
     }
 }

@@ -94,6 +94,12 @@ impl Acl {
         ]
     }
 
+    /// Without the users and groups that `other` does not name with the same rights.
+    pub fn shared_with(mut self, other: &Self) -> Self {
+        self.0.retain(|rule| ![USER, GROUP].contains(&rule.tag) || other.0.contains(rule));
+        self
+    }
+
     /// Where in the mode the rules with `tag` are repeated.
     fn shift(&self, tag: u16) -> Option<u16> {
         match tag {

@@ -96,9 +96,11 @@ impl Charter {
         let (mut ruling, mut period) = (Tenure::first(view.genesis().primary.id), None);
         for Deed { author, change, .. } in &self.0 {
             match *change {
-                FleetChange::Succession(
-                    Succession::TakeOver { tenure, .. } | Succession::HandOver(tenure),
-                ) => ruling = ruling.max(tenure),
+                FleetChange::Succession(Succession::HandOver(tenure)) => ruling = ruling.max(tenure),
+                FleetChange::Succession(Succession::TakeOver { tenure, .. }) => {
+                    ruling = ruling.max(tenure);
+                    period = period.or(Some(View::DEFAULT_RETENTION_SECONDS));
+                }
                 FleetChange::Retain { seconds } if *author == ruling.site => period = Some(seconds),
                 FleetChange::Retain { seconds } => period = period.max(Some(seconds)),
                 _ => {}

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use hawser_model::{AttrChange, Attrs, Body, Name};
+use hawser_model::{ACCESS_ACL, Attrs, Body, Name};
 use hawser_tree::Item;
 
 use super::Pass;
@@ -47,8 +47,11 @@ impl Pass {
             return Ok(false);
         }
         let uid = if lets_in_owner(is, was) { was.uid } else { self.above.uid };
-        let meanwhile =
-            if admits_nobody_new(was, is) { was.clone() } else { Attrs { uid, ..is.no_wider_than(was) } };
+        let meanwhile = if admits_nobody_new(was, is) {
+            was.clone()
+        } else {
+            common_rights(is, was).unwrap_or_else(|| Attrs { uid, ..is.no_wider_than(was) })
+        };
         self.openings.due.push((
             path.to_owned(),
             directory.id,
@@ -66,25 +69,30 @@ impl Pass {
         shown: &Item,
     ) -> Result<(), Error> {
         let may_be_outdated = match (&known.body, &thing.body) {
+            // What was saved in the tree stays, with the rights that it has.
+            (Body::File(_), _) if shown.body != known.body => !known.attrs.same_access(&thing.attrs),
             (Body::File(was), Body::File(is)) => {
                 (was.size, known.mtime, &known.attrs) != (is.size, thing.mtime, &thing.attrs)
             }
             (was, _) => was.is_directory(),
         };
-        let barriers = |it| -> Result<Vec<_>, Error> {
-            Ok(self.memory.ancestry(it)?[1..].iter().filter_map(|dir| dir.attrs.barrier()).collect())
-        };
-        let (left, entered, mode) = (barriers(known)?, barriers(thing)?, shown.attrs.mode & OWNER_ONLY);
-        if !self.applies()
-            || !may_be_outdated
-            || mode == shown.attrs.mode
-            || left.iter().all(|it| entered.contains(it))
-        {
+        let entered =
+            Vec::from_iter(self.memory.ancestry(thing)?[1..].iter().filter_map(|dir| dir.attrs.barrier()));
+        let mut left = self.memory.ancestry(known)?.split_off(1);
+        left.retain(|dir| dir.attrs.barrier().is_some_and(|it| !entered.contains(&it)));
+        let (attrs, is_reopened) = (&shown.attrs, known.attrs.same_access(&shown.attrs));
+        // An owner is taken to be in the thing's group.
+        let was_owner_kept_out =
+            attrs.uid != 0 && left.iter().any(|dir| !dir.attrs.grants(attrs.uid, &[attrs.gid], 0o1));
+        let uid = if was_owner_kept_out && is_reopened { self.above.uid } else { attrs.uid };
+        let mode = attrs.mode & OWNER_ONLY;
+        let closing = attrs.changes_to(&Attrs { mode, uid, ..attrs.clone() });
+        if !self.applies() || !may_be_outdated || closing.is_empty() || left.is_empty() {
             return Ok(());
         }
-        step.calls.extend(set(shown.ino, vec![AttrChange::Mode(mode)]));
-        if known.attrs.same_access(&shown.attrs) {
-            step.thing.attrs.mode = mode;
+        step.calls.extend(set(shown.ino, closing));
+        if is_reopened {
+            (step.thing.attrs.mode, step.thing.attrs.uid) = (mode, uid);
             self.openings.only_moved.extend((known.attrs == thing.attrs).then_some(known.id));
         } else {
             step.remark = Some(STAYS_CLOSED);
@@ -129,6 +137,15 @@ impl Pass {
 fn admits_nobody_new(new: &Attrs, old: &Attrs) -> bool {
     new.same_access(old)
         || lets_in_owner(old, new) && [0o4, 0o1].into_iter().all(|it| old.admits_all_of(new, it))
+}
+
+/// `new` with only those entries of its access list that `old` has too, unless that gives anybody more than either does.
+fn common_rights(new: &Attrs, old: &Attrs) -> Option<Attrs> {
+    let mut common = Attrs { mode: new.mode & (old.mode | !0o077), ..new.clone() };
+    let list = common.acl()?.shared_with(&old.acl()?);
+    common.xattrs.insert(ACCESS_ACL.to_vec(), list.encode());
+    let is_within = |it: &Attrs| [0o4, 0o2, 0o1].into_iter().all(|right| it.admits_all_of(&common, right));
+    (new.uid == old.uid && is_within(new) && is_within(old)).then_some(common)
 }
 
 fn lets_in_owner(directory: &Attrs, of: &Attrs) -> bool {
