@@ -2,11 +2,13 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (17)
+## Tried, and still open (19)
 
 - [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [first-save-through-duplicate-loses-its-name](first-save-through-duplicate-loses-its-name.md): After a crash, a program's first save through a duplicate is a copy, and the older version has the name
+- [full-disk-refuses-a-logs-rotation](full-disk-refuses-a-logs-rotation.md): On a full disk, rotating an open log fails
+- [full-lone-node-refuses-a-logs-rotation](full-lone-node-refuses-a-logs-rotation.md): On a lone node's full disk, rotating an open log fails
 - [git-gc-takes-vessels-own-commits](git-gc-takes-vessels-own-commits.md): After `git gc` ashore, a vessel's repository has no commits until the pack has arrived
 - [hidden-append-by-flag-is-misplaced](hidden-append-by-flag-is-misplaced.md): A node that cannot look at a program puts its appends by `RWF_APPEND` in conflict copies
 - [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md): A writer cannot be killed while a living program's mapping of its file waits for a silent node
@@ -22,7 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (65)
+## Open, and not reached (64)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
@@ -32,7 +34,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [damage-beyond-a-thousand-files-blocks-waits](damage-beyond-a-thousand-files-blocks-waits.md): With over 1,000 damaged files that were never sent, `wait` does not return
 - [damaged-node-on-full-disk-never-returns](damaged-node-on-full-disk-never-returns.md): A node with damaged metadata and a nearly full disk never catches up
 - [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
-- [dated-name-is-replaced-by-unsaved-file](dated-name-is-replaced-by-unsaved-file.md): On a full disk, an empty file replaces one that has a date in its name
 - [disk-without-inodes-raises-no-alarm](disk-without-inodes-raises-no-alarm.md): A disk that has no inodes left raises no alarm
 - [failed-disk-passes-for-healthy](failed-disk-passes-for-healthy.md): A lone node whose disk has failed passes `/health` and `/ready`
 - [fetch-passes-over-old-revision](fetch-passes-over-old-revision.md): `fetch` of an old revision succeeds without fetching the new one
@@ -197,6 +198,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [database-is-shown-with-its-successors-log](database-is-shown-with-its-successors-log.md): A database was shown beside the log of its next version
 - [database-reader-dies-of-sigbus](database-reader-dies-of-sigbus.md): A reader of a database in WAL mode dies of SIGBUS
 - [database-regains-its-name-without-its-log](database-regains-its-name-without-its-log.md): A database got its name back without its log, and lost its commits
+- [dated-name-is-replaced-by-unsaved-file](dated-name-is-replaced-by-unsaved-file.md): On a full disk, an empty file replaced one that had a date in its name
 - [dead-newcomer-makes-node-erase-its-metadata](dead-newcomer-makes-node-erase-its-metadata.md): A node erases its damaged metadata though no other node has any
 - [dead-rewriter-keeps-whole-save-from-its-name](dead-rewriter-keeps-whole-save-from-its-name.md): A whole save became a copy, because a dead node had emptied the file before
 - [deep-tree-stalls-site](deep-tree-stalls-site.md): One user's deep tree stalled everybody's saves
@@ -261,7 +263,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [full-disk-during-flush-stalls-node](full-disk-during-flush-stalls-node.md): A node applied nothing after its metadata store had met a full disk in a flush
 - [full-disk-fails-a-reader](full-disk-fails-a-reader.md): A reader got the error of another program's mapping
 - [full-disk-loses-wal-commits](full-disk-loses-wal-commits.md): A reader on a full disk undid a database's commits
-- [full-disk-refuses-a-logs-rotation](full-disk-refuses-a-logs-rotation.md): On a full disk, rotating an open log failed
 - [full-primary-stops-all-sharing](full-primary-stops-all-sharing.md): A full disk at the primary stopped the other sites from sharing
 - [git-broken-by-conflict-copy](git-broken-by-conflict-copy.md): A conflict copy of a branch broke git at every site
 - [glance-and-synced-flag-pass-for-reading](glance-and-synced-flag-pass-for-reading.md): A stale editor that first syncs a flag in the header saves with no copy

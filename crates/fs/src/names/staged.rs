@@ -12,7 +12,7 @@ use hawser_site::{Role, Site};
 use hawser_tree::{At, Ino, is_lock_name};
 
 use crate::open::file::{OpenFile, State};
-use crate::open::progress::{Change, SAVE_AFTER};
+use crate::open::progress::SAVE_AFTER;
 use crate::{Caller, Errno, FileSystem, Result, ToSave};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
@@ -107,7 +107,7 @@ impl FileSystem {
         let (site, ino) = (&self.0.site, file.ino);
         self.note_no_write_under_way(ino);
         if let Err(error) = self.save_staged(ino).await
-            && self.needs_all_bytes(ino, from, to).await
+            && self.needs_all_bytes(to)
         {
             return Err(error);
         }
@@ -117,14 +117,14 @@ impl FileSystem {
         // The site does not know who has opened a file again, or has written on after a sync.
         let is_empty = self.item_at(from).is_some_and(|it| it.body == Body::File(Content::EMPTY));
         let is_callers_work = !is_empty && self.has_just_closed(caller, from);
-        if !is_callers_work && writers().is_empty() && self.needs_all_bytes(ino, from, to).await {
+        if !is_callers_work && writers().is_empty() && self.needs_all_bytes(to) {
             ask(ToSave::File(ino)).await;
             site.fresh().await;
         }
         while !writers().is_empty() {
             let have_saved = ask(ToSave::File(ino)).await;
             let is_only_created = site.fresh().await.tree().is_only_created(ino);
-            let needs_all = self.needs_all_bytes(ino, from, to).await;
+            let needs_all = self.needs_all_bytes(to);
             let is_up = |node| site.nodes().iter().any(|it| it.member.id == node && it.role != Role::Down);
             let is_refused = writers().into_iter().any(|node| !have_saved.contains(&node) && is_up(node));
             let may_go = match is_only_created {
@@ -140,43 +140,8 @@ impl FileSystem {
         Ok(())
     }
 
-    /// Whether the file would pass for the next version of another. A log that is rotated does not, and is whole without its last lines.
-    async fn needs_all_bytes(&self, ino: Ino, from: &At, to: &At) -> bool {
-        let site = &self.0.site;
-        if !is_rotation(from.name.as_bytes(), to.name.as_bytes()) {
-            return site.view().tree().is_or_was_just_taken(to);
-        }
-        let mut is_half = site.view().tree().writing(ino).is_some_and(|it| it.fate.is_half());
-        for (_, file) in self.open_as(ino) {
-            is_half |= file.state.lock().await.progress.change() > Change::Appended;
-        }
-        is_half && self.item_at(to).is_some()
-    }
-}
-
-/// Whether a name only gains a number or a date, as in `log.1` or `bridge-2027-01-09.log`.
-fn is_rotation(from: &[u8], to: &[u8]) -> bool {
-    let is_mark = |byte: &u8| b".-_".contains(byte);
-    let gained = |(start, end): (&[u8], &[u8])| to.strip_prefix(start)?.strip_suffix(end);
-    (1..=from.len()).filter_map(|at| gained(from.split_at(at))).any(|gained| {
-        gained.first().is_some_and(is_mark)
-            && gained.last().is_some_and(u8::is_ascii_digit)
-            && gained.iter().all(|byte| byte.is_ascii_digit() || is_mark(byte))
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_rotation_adds_a_number_and_a_save_takes_one_away() {
-        for (log, old) in [("log", "log.1"), ("a.log", "a.log-20270109"), ("a.log", "a.2027-01-09.log")] {
-            assert!(is_rotation(log.as_bytes(), old.as_bytes()), "{old}");
-            assert!(!is_rotation(old.as_bytes(), log.as_bytes()), "{old}");
-        }
-        for (from, to) in [("next", "hull"), ("hull", "hull"), ("hull", "hull.dwg"), ("hull", "hull2")] {
-            assert!(!is_rotation(from.as_bytes(), to.as_bytes()), "{to}");
-        }
+    /// Whether a file that takes that name would pass for the next version of another.
+    fn needs_all_bytes(&self, to: &At) -> bool {
+        self.0.site.view().tree().is_or_was_just_taken(to)
     }
 }
