@@ -489,3 +489,42 @@ By a reader who had written none of them. Nothing was built, so Rust tests were 
 | b0e1b071 | **Accepted, after a failing run, because the check was wrong.** It wanted two copies of one version. It still demands a new copy in that directory, with the same bytes and attributes, and compares the whole tree. Seed 1000138 was not replayed for this verdict, and the commit keeps no history for the case. |
 | 8211d3c9 | **Stricter, and it answers the refusal of b1186a58.** No excuse is left if a later read at that site shows the older version whole, and a guilty history shows it. Another node gets the documented 0.3 s, which no history plants. |
 | 83c774e2 | **Stricter, and what the refusals of c17cb792 and f8c28c4a asked for until their bugs are fixed.** The listing beside deletes fails on the program from before the fixes, with 30 drawings lacking. **But it proves next to nothing now:** 10 of 10 such listings failed with `ENOENT`, and were passed over. Drop that `except` with the fix of `nfs-listing-of-busy-folder-fails`. The checkpoint's old line is back as a known failure, and fails with "malformed". Both bugs are in the README. |
+
+## Up to 582031db
+
+By a tester who had written none of them. The remedies have since been applied, but that `mended-sectors-file-is-late` still shows only by chance, and that `damaged-node-on-full-disk-never-returns` accepts a refusal with up to 70 MiB free: three of six runs were refused at 43.
+
+| Change | As strict as before? | Why, and what would make it so |
+|---|---|---|
+| 582031db, `full-disk-refuses-a-logs-rotation` | **Yes in what it demands, but it is another case** | The check is the same. It showed, and its control held (one run each). But the lone node, where the bug was found and which every vessel is, is no longer played. Play it with `nodes = 1` too. Neither form checks that the disk is full at the rename, so once it is fixed it can hold in vain: fill until a probe on `$B` is refused, or end `untried` |
+| 582031db, `nfs-readers-commit-publishes-half-a-rewrite` | **Slightly weaker** | The check is the same. It showed, and its control held. But the reader used to have the right to write (0666) and now lacks it (0644), so a fix that goes by the syncer's rights would pass this form and fail the old one. Play both modes, on two files |
+| 500791cd, `refused-temporary-takes-vacated-name` | **Weaker** | A disk that was not full was `untried`, which fails the run. Now it `holds`, so the script can pass without meeting the fault, also on a program with the bug. I saw that ending in 0 of 4 plain runs and 3 of 4 controls. It accepts no wrong size, and a short file after a good close now rightly `shows`. To be as strict: play the fill and rename again with a new name until the rename or close is refused, and end `untried` if that never happens. Better, fill with a file in `nodes/*/disk`. It should also demand `ENOSPC` of "the rename is refused", which any error of the unlink or rename satisfies, as before |
+| 500791cd, `known-failures` | **Weaker, and declared** | `full-disk-refuses-a-logs-rotation` had to hold and now need not. Rule 3 allows undoing a fix, and the README calls it a regression. But the list's header says that a name "never comes back". Only a fix makes it as strict |
+| 49bf53ea, three new client stories | **Yes** | They only add |
+| 49bf53ea, the wait in `bad-sector-stops-node` | **Weaker, and against rule 5** | The test was not wrong: the project lists what it caught as a bug. `within 30 cmp` excuses every failure for 30 s, also *wrong bytes*, an empty file and `EIO`. The old form survives as `mended-sectors-file-is-late`, but a known failure may hold or show, so it guards nothing. To be as strict: fix the bug and delete the wait. Until then, try again only on `ENOENT`, and `shows` at once on any read that gives other bytes. Also make the second script show at will, by waiting for the `lost-save` record before the last stop |
+| 6547fdd0, `damaged-node-on-full-disk-never-returns` | **Yes for its bug, slightly weaker beside it** | The `fallocate` still leaves the node 6 MiB, and the verdict is unchanged. But `|| break` swallows any error at any time, also `EIO` or an early `ENOSPC`, and also in the control. Break only on "No space left", and then demand that `free_mib` is within 16 of `$left` |
+| 6547fdd0, `open-file-moves-past-quota` leaves the list | **Stricter** | It must now hold. The bug is only partly fixed: see `open-file-grows-past-quota-after-move` |
+| 2df40853, `going-back-swaps-file-and-conflict-copy` deleted | **Weaker** | It was a valid test that had to hold, and nothing replaces it. It held in 4 of 4 runs here, and so did 96 variants (order of saves, new or edited file, which side is saved and where, order of deletes). Put it back as a plain test. The README still lists the swap, now with no script |
+
+### "Only a signal that kills" ends a waiting append, against P58
+
+**It is weaker.** P58 says that a signal "ends another call only after 3 s on a site that is not answering, with `EINTR`". Read as a bare "only if", it is not contradicted.
+But only a program that survives the signal can see `EINTR`, so P58 is about handled signals, and it makes no exception for appends. P35 says outright that "a signal ends a wait".
+Since 92962dfd a logger that handles SIGINT or SIGTERM, as every Python program does SIGINT, cannot be interrupted in an append while the majority is away.
+The trade is the right one, since an append made twice breaks P3, and rule 4 covers it: the cost is in the bug's journal file. But by rule 6 the new wording does not make P58 and P35 hold.
+List it in the README's known issues with a script that is expected to fail, and mark P35 in docs/promises.md, which still has no exception. This verdict is by reading.
+
+
+## After 582031db
+
+Each by a tester of that fix. The simulator's checks were only read.
+
+| Commit | Verdict |
+|---|---|
+| a034b8d2, 090541ac | Stricter. `refused-temporary-takes-vacated-name` now fills the disk from outside, and so no longer through the tree. |
+| 8a86d48e | Accepted. `NeverEarly` is looser about places, as P15 requires. It also passes new files beneath a directory that has stayed, which P15 does not need. `CommitIsFinal` excuses two cases that P15 forbids, which the README lists. |
+| 17ed7d4c | **Refused.** `LateBytes` may excuse a site that never had the fork, but also excuses one that had both sides, which is `renamed-copy-leaves-name-missing`. It also accepted any old delete, which has been mended. |
+| c0ca5a58 | Accepted. Its exemption is narrow, and it forbids revival. |
+| dfa62a6f | Accepted, but slightly looser: a once-shown file in the wrong index passes. It should require `remains` for those. Not done. |
+| ec3a0bd9 | Accepted, but it drops the plain rename and delete of a private file, which should be kept as a story of its own. Not done. |
+| 3658c1bd | **No verdict.** It undoes a part of a034b8d2, and `nfs-listing-beside-moves-fails` becomes a known failure. |

@@ -1,7 +1,7 @@
 # Verdicts on the promises
 
-Independent tests judged [the promises](promises-at-ffea39cb.md) at 46573afe. The READMEs of `record`, `ledger`, `members`, `programs` and `service` in [tests/defects](../tests/defects) have the verdicts at ffea39cb.
-**Still without any verdict:** P37, P39, P41, P108, P109, P133, P174 and P178.
+Independent tests judged [the promises](promises-at-ffea39cb.md) at 46573afe and 582031db. The READMEs of `record`, `ledger`, `members`, `programs` and `service` in [tests/defects](../tests/defects) have the verdicts at ffea39cb.
+**Still without any verdict:** P174 and P178. P37, P41 and P133 were tried only in part.
 
 ## Verdicts on the core, at 68b499d0
 
@@ -83,7 +83,7 @@ tester's shell ended, which is put down to the harness. **Record**: one run of 1
 
 Harness: libnfs failed writes of 8,000 bytes or more with EPERM (2,000 work), and some `O_TRUNC` opens with EINVAL. Two would-be finds that rested on the first were withdrawn.
 
-## Verdicts of t-tools, at 46573afe
+## Verdicts on the operator's tools, at 46573afe
 
 "Held" means in the runs described, mostly one each. Names are scripts in this folder.
 
@@ -132,3 +132,105 @@ The random histories are `checker/fz.py MOUNT all|by FROM TO` (one site) and `ch
 - An interrupted `backup rebuild` cannot be run again. `restore --by` removes another user's new file that was overwritten within 2 s. By reading, `--mirror` empties the tree if a wrong source shares only `lost+found`.
 - A shell rewrite that a quota refuses leaves a copy that blames another site. `fchmod` after an append to a site's own side changes nothing. A clean stop can log that writes are lost for want of a majority, though there is one. By reading, a rejoin drops quotas and link rules.
 - The past once missed a save by `close` while a duplicate stayed open. Saves through NFS may escape the protected history.
+
+## Verdicts on the core, at 582031db
+
+All on four cores. "Held" means in the runs named, mostly one each. The loads are in `checker/`.
+
+- **Audit**: `tests/audit/run.py --seed 77121 --wider`: 45,681 calls and 39 faults, with a handover and a takeover.
+- **Churn** (`churn.sh`, `work.py`): an exact model of each owner's folder, with each call read back through a random node of its site. Sites of 2, 4 and 5 nodes beside a vessel; 48 tries of `node remove`,
+  most beside a kill, stop, pause, cut, old disk, interrupt or cut link. A fourth run (3 nodes) named the wrong addresses, so it wiped disks and removed nothing. About 15,000 calls and 27,000 reads.
+- **Twins** (`twins.sh`): that load at both copies and a witness, four runs (primary and vessel; 150 and 600 ms). Also one run in which both copies save the same files, and five in which one copy's save had been declared missing.
+
+| Promise | Verdict | How tried |
+|---|---|---|
+| P38 | **Broken** | `node-remove-leaves-only-damaged-metadata`, `node-remove-beside-rewrite-drops-writes`. Churn lost no save |
+| P1, P102 | **Broken** | `node-remove-leaves-only-damaged-metadata`. Held in Churn; P1 also in Audit and Twins. Removing the last node is refused, and of two nodes that remove each other one stays |
+| P7 | **Broken** | `node-remove-beside-rewrite-drops-writes`, `shutdown-beside-full-node-drops-open-files`, both with `synchronous = normal`. Held in Audit, and for 12 databases in mid-transaction on a node that was removed |
+| P50 | **Broken** | `shutdown-beside-full-node-drops-open-files`. Held with healthy nodes under load: stopped together, in turn, and twice in a row |
+| P2, P8, P17, P18, P20 | Held | Audit, Churn, Twins |
+| P22, P27 | Held | Audit, Churn. But see the first script, whose node never serves again |
+| P3 to P6, P9 to P16, P19, P21, P23 to P26, P32, P35 | Held | Audit |
+| P57, P100, P101, P105 | Held | Churn. The only errors were `ECONNABORTED` and `ENOTCONN`, those of a node that has gone |
+| P103 | Held, in part | A removed node stopped, and refused to start again. `node list` without a majority was not tried |
+| P49, and what `fsync` waits for (98c6e29e) | Held | 25 kills straight after an `fsync` through a second open: after a job, the process's own close, or `munmap`. The new version always had the name. Half of Churn's saves sync that way |
+| P52 | Held once | Removal of a leader with half a rewrite, an emptied file, a mapping, a duplicate and a backup open |
+| P66 | Held once, in part | A cut-off node was removed within 3 s. Its SQLite queries waited, and none was answered from the old state |
+| P119, and crossed links (24fbe871) | Held | Twins. Once one copy was off, the other's `wait` returned in 5 to 18 s. The known bug behind a third site was not rerun |
+| P37 | Held, in part | `p37.sh`: altered, used and revoked tokens are refused. A member cannot invite to, revoke, retire or pause another, or take over. Nothing crosses to or from a revoked site (also from its old disk, after restarts) or a retired one. Only the commands were used: no forging member or stranger |
+| P41 | Held at small scale; **no verdict at full size** | `p41.sh`: 100,000 files, two sites. Reconnecting with two edits cost 12 kB, and coming back from an old disk 30 kB. 20 sites, 30 million files and 40 TB were beyond the 14 nodes and 3 GB allowed |
+| P108 | Held with links up | `p108.sh`: a busy primary and a busy vessel, each copied at one moment and with content 3 s older than the metadata. The trees were exact once `wait` returned, with no conflict. Cut off it is **broken**, by the known `restored-site-repeats-renamed-file` (not rerun) |
+| P109 | Held | `p109.sh`: panic, overflow and loop, each in a call, in passing on a save, and in another site's entry. `EIO`, no change, the alarm, no node ended, and all arrived after `--clear`. It uses the `planted` hook, which release builds lack |
+| P133 | Held, in part | `p133.sh`: 11 edited zips, 56 MB, one of 600 MB unpacked, crossed in 1.7 MB. Peak memory rose by 280 MB at the sender and 235 MB at the receiver, on four processors. Not tried: the limit of eight, Revit and DWG, the quarter of the room. Pictures **break** it, by the known `large-photograph-takes-twice-the-memory` (not rerun) |
+
+### Leads
+
+- The shutdown also drops open files' writes with two voters and a newcomer that is still catching up. Seen once, in the node's log.
+- By reading, `save_before_majority_goes` does without its pause if a write is under way for over 1 s, and drops it if the stopping node takes over 3 s to go.
+- By reading, `node remove` takes a running node for down if only the asking node has lost it for 2 s, and then drops its open files' writes with no `--lose-files`.
+- While two copies of the primary ran, a witness once called a version missing that was not lost. It came back.
+- Not tried: twins of several nodes, twins behind link rules, removal of a node whose disk hangs, and removal with buckets or `trust-disks`.
+
+## Verdicts on the clients and connectors, at 582031db
+
+Branch `next`, Samba 4.17.12, Linux 7.3. "Held" covers only what the row names. Scripts are beside this file, and loads are in `load/`.
+
+| Promise | Verdict | Evidence |
+|---|---|---|
+| **P39** Samba, and a case-insensitive fleet | **Broken** | `stopping-samba-publishes-half-a-save`, `samba-rename-moves-another-file`, `samba-never-answers-refused-flush`, `save-under-other-spelling-undoes-move` |
+| 500791cd itself | Held on the writer's node | Its script refused the rename 4 times of 4. So did a name vacated by a move to `.bak` (`full2.sh`) |
+| "A rename first makes staged writes durable" | **Broken** | `other-nodes-rename-leaves-writes-behind`, `other-nodes-rename-ignores-refused-save`, `renamed-database-leaves-commits-behind`. By reading, none is caused by the lines of 500791cd |
+| P1 | Held | `steps.py`: about 460 stopping points in cp, tar, rsync, sed, vim, git commit and sqlite3 (six journal modes). One run each of: program killed, node killed, site killed, node paused, a rival site's save, and (352 points) node stopped. Three of these were case-insensitive. `ren.py`: 320 renames of open files |
+| P2 | Broken through Samba | `samba-rename-moves-another-file` |
+| P4 | Held | A rival's save at each step left a copy or a record, or the program gave up: on the mount, and in seven Samba sequences (`smbsteps.py`) |
+| P6 | Broken | `other-nodes-rename-ignores-refused-save`. On one full node, cp, rsync, vim, sed, `>`, smbclient and sqlite3 all kept the old content |
+| P7 | **Broken** below `synchronous=full` | `pause-drops-confirmed-commits`. At `full` it held at every step, and for 608 commits from three nodes with two kills (`sqload.py`) |
+| P8, P35 | Held in part | `fuzz.py`: 2,080 steps by turns through two mounts and two Sambas, in random spellings, without faults or concurrency |
+| P10 | Broken | The three rename scripts |
+| P13 | Held | `sqload.py`, with each node using its own spelling |
+| P18 | Held | The nodes that were compared agreed on names and content after each run of `steps.py` and `ren.py`. Modes and times were not compared |
+| P31 | Broken if case is ignored | `save-under-other-spelling-undoes-move` |
+| P52 | **Broken** through Samba | `stopping-samba-publishes-half-a-save`. systemd's order is played by hand. On the mount it held when nodes were killed or stopped. A killed cp, tar or vim does leave its half under the name at every site, as on a local disk |
+| P54 | Broken through Samba | `samba-never-answers-refused-flush`, also seen once on a full disk |
+| P168 | Held on the mount | Through Samba a new file often took a spelling that the same connection had used before. Probably Samba's own cache; not compared with ext4 |
+| P170, deletes | Held | No delete through an old handle took a newer file (`smbd.py`). If the file had moved, the delete reported success and left it |
+| P171, P172, NFS | Not tried | |
+| LibreOffice; git, vim and sqlite3 over SMB | Not tried | Neither LibreOffice nor `mount.cifs` is installed. Samba was driven by smbclient and `smb.py` |
+| Node killed at each Samba step | No verdict | The run timed out before its last check, probably in the unanswered flush |
+
+## Verdicts on the operator's tools, at 582031db
+
+"Held" means in the runs described, mostly one each. Each script showed at least twice, and its control held.
+
+| Promise | Verdict | How tried |
+|---|---|---|
+| P116, P52 for rescue | **Broken** | `rescue-takes-half-a-rewrite-for-the-file`, by hand also at a retired site. Odd names, lists, attributes, large ids and old dates came through. Devices and sockets are left out in silence (no script) |
+| No file comes out of a backup wrong or in part; P7 | **Broken** | `backup-restore-leaves-empty-files-and-succeeds`, `backup-restores-database-without-its-log`. A whole restore had both databases right, and set a half rewrite aside. A lone node that was full beforehand gave exit 1 |
+| P89, P32 | **Broken** | `returning-primary-shortens-retention` |
+| P139, P166 for `--mirror` | **Broken** | `mirror-opens-folder-before-removing-its-secrets` |
+| P36; a pass stops at another source | **Broken** | `mirror-empties-tree-for-disk-with-lost-and-found`. By the manual's letter `lost+found` is a remembered name |
+| The table of `--mirror` | **Broken** with two sites | `mirror-saves-into-another-sites-conflict-copy`. At one site nothing was lost in about 1,170 random histories of five passes, 570 of them where case is ignored |
+| Quotas refuse what would exceed them | **Broken** | `open-file-grows-past-quota-after-move`. `restored-folder-loses-its-quota` is arguable, since the manual calls restored things new |
+| A rewrite over a quota leaves the old version; no write is taken back | Held | 22 ways to rewrite, read at another site; three left a needless copy of 2 bytes. 12 mixes of open mode and refused call |
+| P144, P145 | **Broken** | `bundle-repeats-part-number-after-power-loss`. It does exit 1. A second apply at once is refused, and an export from a full node works |
+| An interrupted rebuild, `seed` or `join --seed` | **Broken**, harmless | `interrupted-rebuild-cannot-be-run-again` |
+| P28, P29, P108 | Held | A primary rebuilt from a backup with half a rewrite, a lock, an open log and two open databases. Later saves, quota and retention came back |
+| P44, P46 | Held | From 7106f08 and ffea39cb, each stopped and killed, on 3+1 nodes with unsent conflicts and open files. Then a backup, a bundle and `raise-level`. From 7106f08 also on a full disk, with ten kills of the first start |
+| P85, and P139's second run | Held | `restore`, `restore --at` and `import` of 1,261 items: on two nodes at once, and again after a kill of the node |
+| P142 | Held in part | A seed that shares packs stayed good after its node had reclaimed them |
+| P30 for these tools | Held | With a lost pack, `backup create` and `--compare` name the files and exit 1. Importing the same bytes mended a bad sector |
+| P163, P26 | Held | Eight commands did nothing for an ordinary user. `quota`, `usage` and `status` hide a private folder |
+
+### Leads
+
+- Over a lost pack, a second `import` and a `--mirror` pass exit 0 and mend nothing, though the source has the bytes.
+- A source that deletes or closes a file and then moves its folder into the open should leak as `mirror-opens-folder-before-removing-its-secrets` does.
+- Not tried: buckets, format 2, quotas after a rejoin beyond the log, and the mirror's random histories with kills or changes of rights.
+
+## Leads from the tests of the fixes after 582031db
+
+- `restore --at --by` once gave old bytes the name, and made the last save a copy. Short-lived symbolic links and empty files were once left out of a restore in silence.
+- An upgrade from 582031db once revived a deleted folder's quota, despite `quota … none`.
+- When a merged folder splits in `Quarantine/`, `--redo` is offered for only one half.
+- `lab settle` times out while vim has files open.
+- `Action::SavedBy` is written at any level. No release that can negotiate lacks it, but [the rule](../docs/formats.md) asks for a level.

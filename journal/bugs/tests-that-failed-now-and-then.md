@@ -157,3 +157,15 @@ A failed story now keeps its logs, labs share one budget of fanotify groups, and
 
 [A reader's `SIGBUS`](database-reader-dies-of-sigbus.md) failed two whole runs of four, and is fixed.
 [A file that was late](mended-sectors-file-is-late.md) failed `bad-sector-stops-node` in one, and is open. That story waits up to 30 s for the name, and for nothing else, as an independent review asked.
+
+## Since 582031db
+
+A whole run at 16dee58c met a load of 300 to 650, and was stopped in the fleet tests, before their messages had been printed.
+
+| Test | Cause |
+|---|---|
+| Short seed 1, `NoWaiting` | Two calls of SQLite took 10 and 12 s |
+| Short seed 2, "a client's call has not returned" | Every call had returned. Three clients were still in a row of up to 40 commits, which does not look at the clock, when the fleet was taken down |
+| 17 seeds of the simulator, `Terminates` | The limit of 120 s |
+| `editors::an_editor_that_reloads_makes_no_conflict` | Probably [another thread's new file](other-threads-file-turns-reload-into-conflict.md), which is fixed |
+| `databases::commits_that_a_full_site_cannot_save_yet_…` | **Not traced** |
