@@ -234,3 +234,4 @@ Branch `next`, Samba 4.17.12, Linux 7.3. "Held" covers only what the row names. 
 - When a merged folder splits in `Quarantine/`, `--redo` is offered for only one half.
 - `lab settle` times out while vim has files open.
 - `Action::SavedBy` is written at any level. No release that can negotiate lacks it, but [the rule](../docs/formats.md) asks for a level.
+- With a neighbour paused, the first `mv` over another file once took 2.3 s, against 0.3 s before eb0b43b1. It may be waiting for a minority, against P12.
