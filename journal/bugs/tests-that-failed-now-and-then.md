@@ -169,3 +169,6 @@ A whole run at 16dee58c met a load of 300 to 650, and was stopped in the fleet t
 | 17 seeds of the simulator, `Terminates` | The limit of 120 s |
 | `editors::an_editor_that_reloads_makes_no_conflict` | Probably [another thread's new file](other-threads-file-turns-reload-into-conflict.md), which is fixed |
 | `databases::commits_that_a_full_site_cannot_save_yet_…` | **Not traced** |
+
+In the next whole run, the simulator's seed 1754 passed its limit of 120 s. Looking for deleted files decoded a record once for each pair of its forks, and the simulator has done so at every step since dfa62a6f.
+The record is now read once for each fork. Alone, the seed took 55 s before, and 11 s after.

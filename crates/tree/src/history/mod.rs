@@ -132,20 +132,22 @@ impl Remains {
     }
 }
 
+impl Record {
+    fn base_of_draft(&self, seen: Seen) -> Option<Seen> {
+        let mut slots = self.sketch.as_ref()?.slots.iter();
+        let base = match &slots.find(|slot| slot.now.as_ref().is_some_and(|now| now.seen == seen))?.before {
+            Before::New => None,
+            Before::Shown(face) => Some(face.seen),
+            &Before::Unshown(version) => Some(Seen { version, ..seen }),
+        };
+        base.filter(|base| *base != seen)
+    }
+}
+
 impl View<'_> {
     /// The version in the log that the draft `seen` was made from. `None` if it is no draft, or is a new file.
     pub fn base_of_draft(&self, seen: Seen) -> Option<Seen> {
-        let slots = self.record(seen.object).sketch?.slots;
-        let base = match slots
-            .into_iter()
-            .find(|slot| slot.now.as_ref().is_some_and(|now| now.seen == seen))?
-            .before
-        {
-            Before::New => None,
-            Before::Shown(face) => Some(face.seen),
-            Before::Unshown(version) => Some(Seen { version, ..seen }),
-        };
-        base.filter(|base| *base != seen)
+        self.record(seen.object).base_of_draft(seen)
     }
 
     /// The newest version on the branch of `seen`, and all that it was made from, newest first.
@@ -244,13 +246,13 @@ impl View<'_> {
             // Those directories only begin as deleted ones.
             let real = self.object(object).filter(|_| !object.is_shown_on_demand());
             let branches = real.into_iter().flat_map(|object| object.branches);
-            branches.filter_map(move |branch| {
+            branches.filter(move |it| row_key(rules, object, it).as_ref() == key).filter_map(move |branch| {
                 let counts =
                     branch.removal().is_none() && counts(Seen { object, version: branch.head.id }, &branch);
                 let branch = if counts { self.as_deleted(object, branch)? } else { branch };
                 let by = branch.removal()?.by;
                 let seen = Seen { object, version: branch.head.id };
-                (row_key(rules, object, &branch).as_ref() == key).then_some(Remains { seen, branch, by })
+                Some(Remains { seen, branch, by })
             })
         })
     }
@@ -283,7 +285,7 @@ impl View<'_> {
         let branch_of = |seen| Some(self.find(record.object.as_ref()?, seen)?.branch);
         let (branch, mut faces) = (branch_of(version)?, record.faces(version.object).into_iter());
         faces
-            .find(|it| branch_of(self.base_of_draft(it.seen).unwrap_or(it.seen)) == Some(branch))
+            .find(|it| branch_of(record.base_of_draft(it.seen).unwrap_or(it.seen)) == Some(branch))
             .map(|it| it.ino)
     }
 
