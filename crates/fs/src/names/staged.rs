@@ -106,8 +106,10 @@ impl FileSystem {
         let Some(file) = self.item_at(from).filter(|it| !it.body.is_directory()) else { return Ok(()) };
         let (site, ino) = (&self.0.site, file.ino);
         self.note_no_write_under_way(ino);
+        // A name that has just been vacated may cease to count while the save looks for room.
+        let was_taken = self.needs_all_bytes(to);
         if let Err(error) = self.save_staged(ino).await
-            && self.needs_all_bytes(to)
+            && (was_taken || self.needs_all_bytes(to))
         {
             return Err(error);
         }
