@@ -110,3 +110,13 @@ The fixes for [what new testers found](testers.md) were not timed. Each one's fi
 | 10903 | 162.3 | 163.1 | Stopped before the floor was found |
 
 A local save was not timed by itself.
+
+## From 582031db to 005f595c
+
+Medians of three alternate runs of `hawser-bench --seed 1 catch-up --size quick` and `local save --files 500`. Each lies within the earlier commit's range. The standard catch-up was not run.
+
+| | Before | After |
+|---|---|---|
+| Quick catch-up | 30.3 s | 30.6 s |
+| A save on the leader, median and 99th percentile | 6.0 and 9.4 ms | 6.2 and 10.4 ms |
+| On a follower | 6.6 and 9.1 ms | 6.8 and 9.3 ms |

@@ -24,7 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (64)
+## Open, and not reached (65)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
@@ -35,6 +35,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [damaged-node-on-full-disk-never-returns](damaged-node-on-full-disk-never-returns.md): A node with damaged metadata and a nearly full disk never catches up
 - [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
 - [disk-without-inodes-raises-no-alarm](disk-without-inodes-raises-no-alarm.md): A disk that has no inodes left raises no alarm
+- [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
 - [failed-disk-passes-for-healthy](failed-disk-passes-for-healthy.md): A lone node whose disk has failed passes `/health` and `/ready`
 - [fetch-passes-over-old-revision](fetch-passes-over-old-revision.md): `fetch` of an old revision succeeds without fetching the new one
 - [glance-and-closed-flag-pass-for-reading](glance-and-closed-flag-pass-for-reading.md): A stale editor that first patches the header through another open saves with no copy
@@ -91,7 +92,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (728)
+## Fixed (727)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -222,7 +223,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [dot-dot-leads-to-the-old-parent](dot-dot-leads-to-the-old-parent.md): `..` led to the old parent of a directory that another node had moved
 - [dot-dot-stays-behind-in-merged-directory](dot-dot-stays-behind-in-merged-directory.md): `..` led to the old parent of a directory that had merged with another and then moved
 - [dropped-draft-stays-on-show](dropped-draft-stays-on-show.md): A restored site could log a save on a version that no log has
-- [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
 - [earlier-release-opens-upgraded-data-and-aborts](earlier-release-opens-upgraded-data-and-aborts.md): 7106f08 opened upgraded data, wrote to it and aborted
 - [earlier-release-passes-backup-it-cannot-read](earlier-release-passes-backup-it-cannot-read.md): An earlier release called a backup sound that it could not read
 - [earlier-truncation-wipes-later-saves](earlier-truncation-wipes-later-saves.md): A truncation wiped what other nodes had saved after it

@@ -1,5 +1,5 @@
 # Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
-Status: fixed
+Status: open
 
 **How it showed.** It is what is left of [large-forks-stall-site](large-forks-stall-site.md). While a file with 40 copies was being saved again and again, other calls took 48 ms in place of 4.
 **Cause.** A file's record has all its forks, each with its attributes. Every call on it reads and writes the whole, and the site carries out one call at a time.
@@ -10,3 +10,6 @@ Such a row is written once, read once in a command, compared by its hash, and de
 **Limit.** A call still reads the rest of every fork, and each distinct set of attributes as bytes. With 200 copies, others' calls took 25 to 95 ms beside 12 ms, and about 35 ms if the file had no attributes.
 Forks with equal bytes merge, and all their attributes are then decoded.
 **Review.** Run for its answers, not its speed: five forks with other large attributes each kept them on all nodes through a truncated log, a wiped node, a reset site, concurrent changes and deletes, and a kill of the site.
+
+**Open again, as a regression.** The story failed one run in 20 at 582031db. At 005f595c it failed a whole run, with 28 ms against 6, and five of eight runs of the builds in between, on a busy machine.
+The time goes to decoding the record with all its forks. Which fix added to that has not been traced, and no remedy has been tried. The story is unchanged, and is expected to fail.
