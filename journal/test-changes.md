@@ -528,4 +528,4 @@ Each by a tester of that fix. The simulator's checks were only read.
 | dfa62a6f | Accepted, but slightly looser: a once-shown file in the wrong index passes. It should require `remains` for those. Not done. |
 | ec3a0bd9 | Accepted, but it drops the plain rename and delete of a private file, which should be kept as a story of its own. Not done. |
 | 3658c1bd | **No verdict.** It undoes a part of a034b8d2, and `nfs-listing-beside-moves-fails` becomes a known failure. |
-| `dated-name-is-replaced-by-unsaved-file` | **No verdict.** It failed a whole run, probably because another refused rename stood between its delete and its rename, so that the name was no longer just vacated. The two now follow at once. |
+| `dated-name-is-replaced-by-unsaved-file` | **No verdict.** It failed a whole run, and then 40 of 40 on a quiet machine, by an older bug that 582031db has too. It now waits until its first files are sealed, and its old form is `unsaved-file-takes-young-files-name`. Its delete and rename also follow at once. |

@@ -24,7 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (65)
+## Open, and not reached (66)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
@@ -85,6 +85,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tried-backup-takes-live-nodes-locks](tried-backup-takes-live-nodes-locks.md): A copy of a node's disk that is started beside the live site passes for that node, and takes its locks
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
 - [unmounted-node-passes-for-ready](unmounted-node-passes-for-ready.md): A node that has been unmounted lazily passes `/ready`
+- [unsaved-file-takes-young-files-name](unsaved-file-takes-young-files-name.md): On a full disk, a file whose bytes cannot be saved can take the name of one that was made and deleted in the last 2 s
 - [verify-hangs-when-bucket-goes-down](verify-hangs-when-bucket-goes-down.md): `verify` hangs if it is the first to meet a bucket's outage
 - [verify-passes-damaged-metadata](verify-passes-damaged-metadata.md): `verify` passes damage to the metadata's list of tables
 - [verify-passes-deleted-packs](verify-passes-deleted-packs.md): `verify` passes packs that have been deleted under a running node

@@ -13,6 +13,7 @@ up < <(printf '[[site]]\nname = "bergen"\ndisk_mib = 128\n')
 B=$(mnt bergen-1) DISK=$HAWSER_LAB/nodes/bergen-1/disk day=20270109
 ! control || day=today
 for name in report survey; do must save "$B/$name-$day.csv" "the morning's $name"; done
+[ -n "${YOUNG:-}" ] || settle
 program job
 must does job "report = os.open('$B/report.csv', os.O_WRONLY | os.O_CREAT | os.O_APPEND); os.write(report, os.urandom(3500000))
 survey = os.open('$B/survey.csv', os.O_WRONLY | os.O_CREAT | os.O_TRUNC); os.write(survey, os.urandom(3500000))"
