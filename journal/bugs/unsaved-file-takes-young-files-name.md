@@ -1,8 +1,9 @@
-# On a full disk, a file whose bytes cannot be saved can take the name of one that was made and deleted in the last 2 s
-Status: open
+# On a full disk, a file whose bytes could not be saved took the name of one that had just been made and deleted
+Status: fixed
 
 **Found by** a whole run of the tests.
-**How it showed.** As in dated-name-is-replaced-by-unsaved-file, but the file that is deleted just before the rename is under 2 s old. The rename succeeds, and the name has no bytes.
-**Cause.** Probably that deleting a file which is still a draft vacates no name (`is_or_was_just_taken`).
-**Fix.** None has been tried.
-**Test.** `tests/defects/clients/unsaved-file-takes-young-files-name.sh`, which is expected to fail.
+**How it showed.** As in [the dated name](dated-name-is-replaced-by-unsaved-file.md), but the file that was deleted just before the rename was still a draft. The rename succeeded, and the name had no bytes.
+**Cause.** A file that the log never had leaves no vacancy, so its name did not count as just taken.
+**Fix.** Such a name is noted for 2 s (`was_just_left_by_new_file`, `tree/src/local/replace.rs`).
+**Test.** `tests/defects/clients/unsaved-file-takes-young-files-name.sh`.
+**Cost.** One more row is written when a new file is deleted. There are at most 65,536 of them.

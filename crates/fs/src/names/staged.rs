@@ -144,6 +144,7 @@ impl FileSystem {
 
     /// Whether a file that takes that name would pass for the next version of another.
     fn needs_all_bytes(&self, to: &At) -> bool {
-        self.0.site.view().tree().is_or_was_just_taken(to)
+        let rows = self.0.site.view();
+        rows.tree().is_or_was_just_taken(to) || rows.tree().was_just_left_by_new_file(to)
     }
 }

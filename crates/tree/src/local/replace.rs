@@ -6,11 +6,13 @@ use hawser_rules::{ends_like_a_backup, is_backup_of};
 
 use super::draft::REFILL_MS;
 use super::edit::{Edit, Inode, SlotRef, Source};
-use crate::Ino;
+use super::save::UNLINKED_SLOTS;
 use crate::local::sketch::{Before, Hold, Slot, Vacancy};
 use crate::shown::face::Face;
 use crate::shown::record::Maker;
+use crate::storage::{Key, Table, load};
 use crate::view::{Directory, Thing};
+use crate::{At, Ino, View};
 
 /// The most names that a file may leave before its draft is sealed.
 const MAX_VACANCIES: usize = 4;
@@ -20,6 +22,20 @@ const STICKY: u16 = 0o1000;
 
 /// A slot that has left some name, and which of its vacancies that is.
 pub(super) type Left = (SlotRef, usize);
+
+impl View<'_> {
+    /// Whether a file that the log never had has only just made way under a name. It cannot come back, so it has no [`Vacancy`].
+    pub fn was_just_left_by_new_file(&self, At { dir, name }: &At) -> bool {
+        let until_ms = |dir| load::<u64>(self.rows, Table::Unlinked, self.key_of_left(&dir, name));
+        self.directory(*dir).ok().and_then(until_ms).is_some_and(|until_ms| self.header.clock_ms < until_ms)
+    }
+
+    /// Names share a bounded number of rows, which errs on the side of a name having been left.
+    fn key_of_left(&self, dir: &Directory, name: &Name) -> Key {
+        let mix = |hash: u64, byte: &u8| hash.wrapping_mul(257).wrapping_add((*byte).into());
+        Key::new().number(8 * UNLINKED_SLOTS + self.key(name).iter().fold(dir.ino.0, mix) % UNLINKED_SLOTS)
+    }
+}
 
 impl Edit<'_, '_> {
     /// Whether a file that takes a name is the next version of what was there. It is if it is *new*: this user
@@ -125,6 +141,12 @@ impl Edit<'_, '_> {
                 slot.vacancies.push(vacancy);
                 self.urgent |= slot.vacancies.len() > MAX_VACANCIES;
                 self.vacated = true;
+            } else if makes_way && vacancy.face.body.bytes_apart().is_some() {
+                let (key, until_ms) =
+                    (self.tree.view().key_of_left(dir, name), self.tree.header.clock_ms + REFILL_MS);
+                self.tree.txn.put(Table::Unlinked, key, &until_ms);
+                // The clock runs until then.
+                self.tree.header.new_until_ms = until_ms;
             }
         }
         slots
