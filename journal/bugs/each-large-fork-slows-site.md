@@ -1,5 +1,5 @@
 # Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
-Status: open
+Status: fixed
 
 **How it showed.** It is what is left of [large-forks-stall-site](large-forks-stall-site.md). While a file with 40 copies was being saved again and again, other calls took 48 ms in place of 4.
 **Cause.** A file's record has all its forks, each with its attributes. Every call on it reads and writes the whole, and the site carries out one call at a time.
@@ -11,5 +11,9 @@ Such a row is written once, read once in a command, compared by its hash, and de
 Forks with equal bytes merge, and all their attributes are then decoded.
 **Review.** Run for its answers, not its speed: five forks with other large attributes each kept them on all nodes through a truncated log, a wiped node, a reset site, concurrent changes and deletes, and a kill of the site.
 
-**Open again, as a regression.** The story failed one run in 20 at 582031db. At 005f595c it failed a whole run, with 28 ms against 6, and five of eight runs of the builds in between, on a busy machine.
-The time goes to decoding the record with all its forks. Which fix added to that has not been traced, and no remedy has been tried. The story is unchanged, and is expected to fail.
+**It came back.** The story failed one run in 20 at 582031db. At 005f595c it failed a whole run, with 28 ms against 6, and five of eight runs of the builds in between, on a busy machine.
+**Cause.** Since 8536b200, `keep_word` in `replica/src/ashore.rs` asked three questions of each fork after every command, and each decoded the record with all its forks. That was half of the executing thread's time.
+It was the third such loop: `View::decoded` is said to be cheap to repeat, but kept no record that had forked.
+**Fix.** It keeps those too, in one list for the process, and `keep_word` reads the committed state once. Looking up a file no longer derives the names of all its copies, and an old version's attributes are copied whole, not a byte at a time.
+Decoding records went from 35% of the node's processor time to 3%.
+**Cost.** A node keeps up to 16 MiB of long rows with their decoded forms, or the last two if they are longer. No format has changed.

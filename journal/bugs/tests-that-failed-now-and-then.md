@@ -150,7 +150,7 @@ Repeats ran on four to six cores of a machine at a load of 40 to 110.
 | `each-large-fork-adds-work` | Mended in 46573afe, as above | 20 of 20 |
 | `roots-deletes-wedge-full-node`, `recover-refuses-stuck-site` | Never shown at will. A lab now also outlives a failed `accept` and a lack of threads | 20 of 20 each |
 | `wait-at-primarys-twin-strands-save` | Two crossing dials closed each other's link beside twins (24fbe871) | 20 of 20 |
-| `each-large-fork-slows-site` | **Open.** Beside 40 forks a call takes about three times as long, and the limit is twice and 10 ms. So it fails when cores are scarce. The profile is flat | 19 of 20 |
+| `each-large-fork-slows-site` | Each command decoded the record three times for each fork. [Fixed](each-large-fork-slows-site.md). |
 | `suites::fsx_passes_100_000_operations` | Killed at its time limit, once, at a load of over 100. Since 767a67ac an `fsync` had waited 0.5 s for the release of a handle that its own process still had mapped, which made the run a third longer. It now waits only for other programs | Only in whole runs |
 
 A failed story now keeps its logs, labs share one budget of fanotify groups, and stories take ports in turn. `settle` still sleeps before it waits for sealing, and stories have no process namespace of their own.

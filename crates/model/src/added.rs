@@ -169,6 +169,8 @@ mod tests {
         inner: Option<Box<New>>,
     }
 
+    impl bulky::Value for New {}
+
     fn noted(note: &str) -> New {
         New { size: 7, name: "hull".into(), note: note.into(), inner: None }
     }

@@ -11,7 +11,8 @@ use std::hash::{Hash, Hasher};
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, OnceLock};
 
-use serde::de::{DeserializeOwned, Error};
+use serde::de::value::SeqAccessDeserializer;
+use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::added::{put_record, take_record};
@@ -40,6 +41,79 @@ struct Part<T> {
     id: PartId,
     bytes: Arc<[u8]>,
     value: OnceLock<T>,
+}
+
+/// What a [`Bulky`] can hold. It may have a shorter way to the encoding that it has anyway.
+pub trait Value: Serialize + DeserializeOwned {
+    /// Like [`Serialize::serialize`].
+    fn put<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.serialize(serializer)
+    }
+
+    /// Like [`Deserialize::deserialize`].
+    fn take<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::deserialize(deserializer)
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> Value for Vec<T> {}
+
+/// Each old version has its attributes in its row, and serde would go through them a byte at a time.
+impl Value for BTreeMap<Vec<u8>, Vec<u8>> {
+    fn put<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.iter().map(|(name, value)| (name, Run(&value[..]))))
+    }
+
+    fn take<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let runs = BTreeMap::<Vec<u8>, Run<Vec<u8>>>::deserialize(deserializer)?;
+        Ok(runs.into_iter().map(|(name, Run(value))| (name, value)).collect())
+    }
+}
+
+/// Bytes that are copied all at once.
+struct Run<B>(B);
+
+impl Serialize for Run<&[u8]> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Run<Vec<u8>> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_bytes(Self(Vec::new()))
+    }
+}
+
+impl<'de> Visitor<'de> for Run<Vec<u8>> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("bytes")
+    }
+
+    fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Self, E> {
+        Ok(Self(bytes.to_vec()))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, bytes: A) -> Result<Self, A::Error> {
+        Vec::deserialize(SeqAccessDeserializer::new(bytes)).map(Self)
+    }
+}
+
+/// Has serde go by [`Value`].
+struct Coded<T>(T);
+
+impl<T: Value> Serialize for Coded<&T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.put(serializer)
+    }
+}
+
+impl<'de, T: Value> Deserialize<'de> for Coded<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        T::take(deserializer).map(Self)
+    }
 }
 
 /// A value in a record that has been split.
@@ -87,14 +161,14 @@ fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     bytes
 }
 
-impl<T: Serialize + DeserializeOwned> Serialize for Bulky<T> {
+impl<T: Value> Serialize for Bulky<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if !is_in_parts() {
-            return (**self).serialize(serializer);
+            return (**self).put(serializer);
         }
         let (id, bytes) = match &self.0 {
             Form::Part(part) => (part.id, part.bytes.clone()),
-            Form::Plain(value) => match encode(value) {
+            Form::Plain(value) => match encode(&Coded(value)) {
                 bytes if bytes.len() <= MOST_BYTES_INLINE => {
                     return Stub::Inline(value).serialize(serializer);
                 }
@@ -106,10 +180,10 @@ impl<T: Serialize + DeserializeOwned> Serialize for Bulky<T> {
     }
 }
 
-impl<'de, T: Deserialize<'de>> Deserialize<'de> for Bulky<T> {
+impl<'de, T: Value> Deserialize<'de> for Bulky<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         if !is_in_parts() {
-            return T::deserialize(deserializer).map(Self::from);
+            return T::take(deserializer).map(Self::from);
         }
         match Stub::deserialize(deserializer)? {
             Stub::Inline(value) => Ok(Self(Form::Plain(value))),
@@ -122,20 +196,20 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Bulky<T> {
     }
 }
 
-impl<T: DeserializeOwned> Deref for Bulky<T> {
+impl<T: Value> Deref for Bulky<T> {
     type Target = T;
 
     fn deref(&self) -> &T {
         match &self.0 {
             Form::Plain(value) => value,
-            Form::Part(part) => {
-                part.value.get_or_init(|| take_record(&part.bytes).expect("this program wrote it"))
-            }
+            Form::Part(part) => part
+                .value
+                .get_or_init(|| take_record::<Coded<T>>(&part.bytes).expect("this program wrote it").0),
         }
     }
 }
 
-impl<T: DeserializeOwned + Clone> DerefMut for Bulky<T> {
+impl<T: Value + Clone> DerefMut for Bulky<T> {
     fn deref_mut(&mut self) -> &mut T {
         if let Form::Part(_) = self.0 {
             *self = T::clone(self).into();
@@ -157,7 +231,7 @@ impl<T: Default> Default for Bulky<T> {
     }
 }
 
-impl<T: DeserializeOwned + PartialEq> PartialEq for Bulky<T> {
+impl<T: Value + PartialEq> PartialEq for Bulky<T> {
     fn eq(&self, other: &Self) -> bool {
         match (&self.0, &other.0) {
             (Form::Part(one), Form::Part(other)) => one.id == other.id,
@@ -166,15 +240,15 @@ impl<T: DeserializeOwned + PartialEq> PartialEq for Bulky<T> {
     }
 }
 
-impl<T: DeserializeOwned + Eq> Eq for Bulky<T> {}
+impl<T: Value + Eq> Eq for Bulky<T> {}
 
-impl<T: DeserializeOwned + Hash> Hash for Bulky<T> {
+impl<T: Value + Hash> Hash for Bulky<T> {
     fn hash<H: Hasher>(&self, state: &mut H) {
         (**self).hash(state);
     }
 }
 
-impl<T: DeserializeOwned + Debug> Debug for Bulky<T> {
+impl<T: Value + Debug> Debug for Bulky<T> {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         (**self).fmt(formatter)
     }
@@ -186,6 +260,14 @@ mod tests {
     use crate::codec;
 
     type Record = Vec<Bulky<Vec<u8>>>;
+
+    #[test]
+    fn attributes_are_encoded_like_any_other_map() {
+        let map = BTreeMap::from([(vec![1], Vec::new()), (vec![200], Vec::from_iter(0..=255_u8))]);
+        let (bytes, bulky) = (codec::encode(&map), Bulky::<BTreeMap<Vec<u8>, _>>::from(map));
+        assert_eq!((&codec::encode(&bulky), &codec::decode(&bytes).unwrap()), (&bytes, &bulky));
+        assert_eq!(split(&bulky).1.into_values().next().as_deref(), Some(&bytes[1..]));
+    }
 
     #[test]
     fn a_record_is_the_same_after_it_has_been_split_and_joined() {

@@ -5,9 +5,11 @@
 //! The committed state moves on under a file that a lock, a draft or a tentative entry keeps in sight. It may have the version
 //! moved, deleted or forgotten, and then no longer proves anything. So the command that takes the proof away leaves a *word* in its stead.
 
+use std::cell::LazyCell;
+
 use hawser_model::{ObjectId, Place, Seen};
 use hawser_tree::storage::{Key, Rows, Table, load};
-use hawser_tree::{Tree, View};
+use hawser_tree::{Object, Tree, View};
 
 use crate::Log;
 use crate::replay::committed_state;
@@ -25,7 +27,12 @@ fn words(rows: &dyn Rows, id: ObjectId) -> Words {
 
 /// Whether a version that is `shown` for a place has been committed there, with its bytes.
 pub(crate) fn is_ashore(view: &View, rows: &dyn Rows, seen: Seen, shown: &Place) -> bool {
-    is_proven(view, rows, seen, shown)
+    is_ashore_by(committed_state(view, rows, seen.object).as_ref(), view, rows, seen, shown)
+}
+
+/// Likewise, for a caller that has read the `committed` state, which has all the forks.
+fn is_ashore_by(committed: Option<&Object>, view: &View, rows: &dyn Rows, seen: Seen, shown: &Place) -> bool {
+    is_proven(committed, view, seen, shown)
         || words(rows, seen.object).contains(&(seen, shown.clone())) && may_keep_word(view, seen)
 }
 
@@ -34,13 +41,17 @@ pub(crate) fn keep_word(tree: &mut Tree, before: &dyn Rows, objects: &[ObjectId]
     let rows = tree.rows();
     let changed = tree.view().map(objects, |view, &id| {
         let mut kept = if view.is_in_flux(id) { view.logged_faces(id) } else { Words::new() };
+        let earlier = LazyCell::new(|| View::new(before));
+        let was_shown = LazyCell::new(|| earlier.logged_faces(id));
+        let was_committed = LazyCell::new(|| committed_state(&earlier, before, id));
+        let committed = LazyCell::new(|| committed_state(view, rows, id));
         kept.retain(|face @ (seen, place)| {
             let was_ashore = || {
-                let earlier = View::new(before);
-                earlier.logged_faces(id).contains(face) && is_ashore(&earlier, before, *seen, place)
+                was_shown.contains(face)
+                    && is_ashore_by(was_committed.as_ref(), &earlier, before, *seen, place)
             };
             may_keep_word(view, *seen)
-                && !is_proven(view, rows, *seen, place)
+                && !is_proven(committed.as_ref(), view, *seen, place)
                 && was_ashore()
                 && has_same_order(before, rows)
         });
@@ -66,9 +77,9 @@ fn may_keep_word(view: &View, seen: Seen) -> bool {
 }
 
 /// Whether the committed state says so, as it is now.
-fn is_proven(view: &View, rows: &dyn Rows, seen: Seen, shown: &Place) -> bool {
-    let Some(object) = committed_state(view, rows, seen.object) else { return false };
-    let Some(found) = view.find(&object, seen) else { return false };
+fn is_proven(committed: Option<&Object>, view: &View, seen: Seen, shown: &Place) -> bool {
+    let Some(object) = committed else { return false };
+    let Some(found) = view.find(object, seen) else { return false };
     let branch = &object.branches[found.branch];
     // A committed move may have taken it from where it is still shown, until a fork lands there or a lock ends.
     let has_yet_to_leave = || {

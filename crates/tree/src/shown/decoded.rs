@@ -1,35 +1,47 @@
-//! The last few records that a thread has decoded.
+//! The last few records that have been decoded.
 //!
-//! Invariant: one is used again only for a row with the very same bytes. So nothing here can be stale, whichever rows are read.
+//! Invariant: one is used again only for a row with the very same bytes, which name its parts by their hashes. So nothing here can be
+//! stale, whichever rows are read.
 //!
 //! For example, creating a file reads its directory's row a dozen times. The first decodes it, and the others compare 150 bytes.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::RefCell;
 use std::ops::Deref;
-use std::rc::Rc;
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 
 use hawser_model::ObjectId;
 
 use super::face::Face;
 use super::record::Record;
 use crate::View;
-use crate::storage::{Key, Table, decode_object_row};
+use crate::storage::{Key, Table, decode_object_row, length_with_parts};
 
 /// Enough for a call's files and the directories above them.
 const KEPT: usize = 16;
-const LONGEST_ROW_BYTES: usize = 2048;
+const KEPT_BYTES: usize = 16 << 20;
+
+/// So many states of one object are kept, however long: a command compares what it has made with what was there.
+const STATES: usize = 2;
+
+/// Each thread keeps its own records up to this length. All share the longer ones, which bounds their memory.
+const SHORT_BYTES: usize = 2048;
+
+/// The latest first.
+type Recent = Vec<Arc<Decoded>>;
 
 thread_local! {
-    /// The latest first.
-    static RECENT: RefCell<Vec<Rc<Decoded>>> = const { RefCell::new(Vec::new()) };
+    static SHORT: RefCell<Recent> = const { RefCell::new(Vec::new()) };
 }
+static LONG: Mutex<Recent> = Mutex::new(Vec::new());
 
 /// A record that is only to be read.
 pub(crate) struct Decoded {
     id: ObjectId,
     row: Vec<u8>,
+    /// Those of the row and its parts.
+    bytes: usize,
     record: Record,
-    faces: OnceCell<Vec<Face>>,
+    faces: OnceLock<Vec<Face>>,
 }
 
 impl Deref for Decoded {
@@ -46,26 +58,38 @@ impl Decoded {
         self.faces.get_or_init(|| self.record.faces(self.id))
     }
 
-    fn recall(id: ObjectId, row: &[u8]) -> Option<Rc<Self>> {
-        RECENT.with_borrow_mut(|recent| {
+    fn recall(id: ObjectId, row: &[u8]) -> Option<Arc<Self>> {
+        with_recent(length_with_parts(Table::Objects, row), |recent| {
             let at = recent.iter().position(|it| it.id == id && it.row == row)?;
             recent[..=at].rotate_right(1);
             Some(recent[0].clone())
         })
     }
 
-    fn keep(id: ObjectId, row: Vec<u8>, record: Record) -> Rc<Self> {
-        // The large values of one that has forked are in other rows.
-        let is_small = row.len() <= LONGEST_ROW_BYTES && !record.has_forked();
-        let decoded = Rc::new(Self { id, row, record, faces: OnceCell::new() });
-        if is_small {
-            RECENT.with_borrow_mut(|recent| {
-                recent.retain(|it| it.id != id);
-                recent.truncate(KEPT - 1);
-                recent.insert(0, decoded.clone());
+    fn keep(id: ObjectId, row: Vec<u8>, record: Record) -> Arc<Self> {
+        let bytes = length_with_parts(Table::Objects, &row);
+        let decoded = Arc::new(Self { id, row, bytes, record, faces: OnceLock::new() });
+        let _freed_outside_the_lock = with_recent(bytes, |recent| {
+            let states = recent.iter().enumerate().filter(|(_, it)| it.id == id);
+            let outdated = states.map(|(at, _)| at).nth(STATES - 1).map(|at| recent.remove(at));
+            recent.insert(0, decoded.clone());
+            let mut sum = 0;
+            let fitting = recent.iter().take(KEPT).take_while(|it| {
+                sum += it.bytes;
+                sum <= KEPT_BYTES
             });
-        }
+            let kept = fitting.count().max(STATES).min(recent.len());
+            (outdated, recent.split_off(kept))
+        });
         decoded
+    }
+}
+
+/// Lends `work` the list that has the records of this length.
+fn with_recent<T>(bytes: usize, work: impl FnOnce(&mut Recent) -> T) -> T {
+    match bytes <= SHORT_BYTES {
+        true => SHORT.with_borrow_mut(work),
+        false => work(&mut LONG.lock().unwrap_or_else(PoisonError::into_inner)),
     }
 }
 
@@ -77,7 +101,7 @@ impl View<'_> {
     }
 
     /// Like [`Self::record`], and cheap to repeat.
-    pub(crate) fn decoded(&self, id: ObjectId) -> Rc<Decoded> {
+    pub(crate) fn decoded(&self, id: ObjectId) -> Arc<Decoded> {
         let row = self.object_row(id);
         Decoded::recall(id, &row).unwrap_or_else(|| {
             let record = self.decode(id, &row);
@@ -85,13 +109,14 @@ impl View<'_> {
         })
     }
 
-    /// Spares the next reader the decoding of a record that has just been stored.
+    /// Spares the next reader the decoding of a record that has just been stored. One that has forked is better decoded,
+    /// since its large values are then known by their hashes.
     pub(super) fn note_stored(&self, id: ObjectId, record: Record) {
         let row = self.object_row(id);
-        debug_assert!(
-            record.has_forked() || row.len() > LONGEST_ROW_BYTES || self.decode(id, &row) == record
-        );
-        Decoded::keep(id, row, record);
+        if row.len() <= SHORT_BYTES && !record.has_forked() {
+            debug_assert!(self.decode(id, &row) == record);
+            Decoded::keep(id, row, record);
+        }
     }
 
     /// Empty if there is none.

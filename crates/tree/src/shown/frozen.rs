@@ -476,7 +476,7 @@ impl View<'_> {
 
     /// Whether an object is shown as it was, and not as the log has it.
     pub fn is_frozen(&self, id: ObjectId) -> bool {
-        self.header.totals.frozen > 0 && self.record(id).frozen.is_some()
+        self.header.totals.frozen > 0 && self.decoded(id).frozen.is_some()
     }
 
     /// Whether that is because the version that it shows is forgotten. It is then incoming in any case.

@@ -72,8 +72,15 @@ fn read_part(rows: &dyn Rows, key: Key, length: usize) -> Option<Arc<[u8]>> {
 
 /// The length of an object's row, with its parts.
 pub(crate) fn object_row_bytes(rows: &dyn Rows, table: Table, id: ObjectId) -> usize {
-    let Some(row) = rows.get(table, Key::of(id).as_ref()) else { return 0 };
-    row.len() + take_list(table, &row).0.into_iter().flatten().map(|(_, bytes)| bytes).sum::<usize>()
+    rows.get(table, Key::of(id).as_ref()).map_or(0, |row| length_with_parts(table, &row))
+}
+
+/// Likewise, for a row that has been read. It is empty if there is none.
+pub(crate) fn length_with_parts(table: Table, row: &[u8]) -> usize {
+    if row.is_empty() {
+        return 0;
+    }
+    row.len() + take_list(table, row).0.into_iter().flatten().map(|(_, bytes)| bytes).sum::<usize>()
 }
 
 impl Txn<'_> {

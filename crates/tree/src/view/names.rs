@@ -139,6 +139,21 @@ impl View<'_> {
 
     /// The things that want one place, starting with the one that holds it.
     pub(crate) fn things(&self, dir: &Directory, key: &[u8]) -> Vec<Thing> {
+        self.things_in_turn(dir, key).collect()
+    }
+
+    /// Likewise. A copy's name is derived only once it is reached.
+    fn things_in_turn(&self, dir: &Directory, key: &[u8]) -> impl Iterator<Item = Thing> {
+        let (mut things, mut taken) = (self.unnamed_things(dir, key).into_iter(), Vec::new());
+        things.next().into_iter().chain(things.map(move |copy| {
+            let name = self.free_copy_name(dir, copy.leader(), &Vec::from_iter(&taken));
+            taken.push(name.clone());
+            Thing { name, holds_place: false, ..copy }
+        }))
+    }
+
+    /// Likewise, each as if it were alone there.
+    fn unnamed_things(&self, dir: &Directory, key: &[u8]) -> Vec<Thing> {
         let tenants = self.tenants(&dir.members, key);
         if let [Tenant { object, ino, .. }] = tenants[..] {
             return vec![Thing::alone(self.face(object, ino))];
@@ -147,7 +162,7 @@ impl View<'_> {
         let mut of_object = BTreeMap::new();
         let mut take = |Tenant { object, ino, .. }: &Tenant| {
             let faces: &mut Vec<Face> =
-                of_object.entry(*object).or_insert_with(|| self.record(*object).faces(*object));
+                of_object.entry(*object).or_insert_with(|| self.decoded(*object).shown().to_vec());
             let at = faces.iter().position(|face| face.ino == *ino);
             faces.swap_remove(at.expect("the indexes list only faces that are shown"))
         };
@@ -158,12 +173,8 @@ impl View<'_> {
         for face in faces {
             if let Some(thing) = things.iter_mut().find(|thing| thing.leader().merges_with(&face)) {
                 thing.faces.push(face);
-            } else if things.is_empty() {
-                things.push(Thing::alone(face));
             } else {
-                let taken: Vec<&Name> = things.iter().map(|thing| &thing.name).collect();
-                let name = self.free_copy_name(dir, &face, &taken);
-                things.push(Thing { faces: vec![face], name, holds_place: false });
+                things.push(Thing::alone(face));
             }
         }
         things
@@ -215,7 +226,7 @@ impl View<'_> {
 
     pub(crate) fn thing_named(&self, dir: &Directory, name: &Name) -> Option<Thing> {
         let key = self.key(name);
-        self.things(dir, &key).into_iter().next().or_else(|| {
+        self.unnamed_things(dir, &key).into_iter().next().or_else(|| {
             let copies = self.things(dir, &self.original_of(dir, &key)?);
             copies.into_iter().skip(1).find(|copy| self.key(&copy.name) == key)
         })
@@ -236,7 +247,7 @@ impl View<'_> {
         if self.tenants(&dir.members, &key).len() == 1 {
             return Thing::alone(face);
         }
-        let thing = self.things(dir, &key).into_iter().find(|thing| thing.faces.contains(&face));
+        let thing = self.things_in_turn(dir, &key).find(|thing| thing.faces.contains(&face));
         thing.expect("a face is among those that want its place")
     }
 

@@ -121,9 +121,9 @@ impl View<'_> {
 
     /// Whether an object is shown as it was, and not as the log has it, until a fork of it lands.
     pub fn is_held_back(&self, id: ObjectId) -> bool {
-        let record = self.record(id);
+        let record = self.decoded(id);
         record.sketch.is_some()
-            && (record.draft().is_none() || !record.awaited_places(&record.faces(id)).is_empty())
+            && (record.draft().is_none() || !record.awaited_places(record.shown()).is_empty())
     }
 
     /// The versions of an object that are shown and have been logged, each with the place that it is shown for.
@@ -179,13 +179,14 @@ impl View<'_> {
 
     /// Whether the primary holds a version or one made from it, or it has been deleted or forgotten.
     pub fn is_stored(&self, seen: Seen) -> bool {
-        let Some(object) = self.object(seen.object) else { return true };
-        let Some(found) = self.find(&object, seen) else { return true };
+        let record = self.decoded(seen.object);
+        let Some(object) = &record.object else { return true };
+        let Some(found) = self.find(object, seen) else { return true };
         let mut newest_stored = object.branches.iter().enumerate().filter_map(|(branch, line)| {
             if line.head.stored {
                 return Some(Position { branch, depth: line.head.depth });
             }
-            let fallback = self.find(&object, Seen { version: line.fallback?.1, ..seen })?;
+            let fallback = self.find(object, Seen { version: line.fallback?.1, ..seen })?;
             fallback.version.stored.then(|| fallback.position())
         });
         found.version.stored
