@@ -29,7 +29,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
 - [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
-- [chown-to-self-takes-members-part](chown-to-self-takes-members-part.md): The shown owner of a group's merged folder can take another member's part with `chown`
 - [crash-undoes-confirmed-delete](crash-undoes-confirmed-delete.md): A crash undoes a delete if the name was made again within 2 s
 - [damage-beyond-a-thousand-files-blocks-waits](damage-beyond-a-thousand-files-blocks-waits.md): With over 1,000 damaged files that were never sent, `wait` does not return
 - [damaged-node-on-full-disk-never-returns](damaged-node-on-full-disk-never-returns.md): A node with damaged metadata and a nearly full disk never catches up
@@ -163,6 +162,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [chmod-outruns-staged-writes](chmod-outruns-staged-writes.md): A `chmod` opened up the private bytes that had just been overwritten
 - [chmod-takes-over-authorship](chmod-takes-over-authorship.md): A `chmod` took over the authorship of a version
 - [chown-outruns-silent-node](chown-outruns-silent-node.md): A file's new owner read bytes that were written over on a node that cannot save
+- [chown-to-self-takes-members-part](chown-to-self-takes-members-part.md): The shown owner of a group's merged folder can take another member's part with `chown`
 - [clean-stop-panics-at-unlock](clean-stop-panics-at-unlock.md): A node panicked as it was stopped
 - [clock-jump-destroys-history](clock-jump-destroys-history.md): A clock that jumped ahead at the primary destroyed the history everywhere
 - [clock-jump-stops-reclaiming](clock-jump-stops-reclaiming.md): A clock that was briefly ahead stopped the fleet from dropping history

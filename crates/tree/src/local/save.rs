@@ -291,9 +291,10 @@ impl Edit<'_, '_> {
         let merges = merges && ino != Ino::ROOT;
         // To be shown as the owner of a group's folder gives no say over who may use another member's part of it.
         let rights = |attrs: &Attrs| (attrs.access_hash(), attrs.xattrs.get(MEMBER_XATTR).cloned());
+        let names_owner = changes.iter().any(|change| matches!(change, AttrChange::Uid(_)));
         if thing.faces.len() > 1
             && self.by.uid != 0
-            && rights(&thing.leader().attrs) != rights(&changed.attrs)
+            && (names_owner || rights(&thing.leader().attrs) != rights(&changed.attrs))
         {
             let owner = thing.leader().attrs.uid;
             thing.faces.retain(|face| face.attrs.uid == owner);
