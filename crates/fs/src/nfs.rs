@@ -15,7 +15,7 @@ use crate::{Caller, Errno, FileSystem, Result};
 
 pub(crate) const READ: u16 = 0o4;
 pub(crate) const WRITE: u16 = 0o2;
-const SEARCH: u16 = 0o1;
+pub(crate) const SEARCH: u16 = 0o1;
 
 impl FileSystem {
     /// When it makes, moves or removes a name it acts as the user, whom the kernel then judges.

@@ -3,16 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use hawser_model::{Body, Seen};
+use hawser_model::{Attrs, Body, Seen};
 use hawser_tree::{Basis, Ino, Item};
 use parking_lot::Mutex;
 
-use crate::callers::process::{Process, lineage};
+use crate::callers::process::{Process, groups_of, lineage};
 use crate::editors::perusal::Perusal;
 use crate::editors::{Address, Editor, Tie};
 use crate::locks::claims::Use;
 use crate::locks::lost::Program;
-use crate::nfs::{READ, WRITE};
+use crate::nfs::{READ, SEARCH, WRITE};
 use crate::open::file::{OpenFile, State};
 use crate::open::handles::Handle;
 use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Opened, Result};
@@ -50,8 +50,8 @@ impl FileSystem {
             },
         };
         let process = self.0.threads.process_of(caller.thread);
+        let rights = u16::from(access.read) * READ + u16::from(access.write || access.truncate) * WRITE;
         if process.is_some_and(Process::is_nfs_server) {
-            let rights = u16::from(access.read) * READ + u16::from(access.write || access.truncate) * WRITE;
             self.admit_workstations(caller, ino, rights)?;
         }
         self.refuse_if_open_elsewhere(caller, &rows, ino, access).await?;
@@ -77,6 +77,9 @@ impl FileSystem {
         state.observe(site, &site.view());
         if caller.uid != 0 && !access.truncate && self.is_withheld_from(caller, &state.item) {
             return Err(if state.shown { Errno::ACCESS } else { Errno::STALE });
+        }
+        if self.is_closed_ahead(caller, &state.item, rights) {
+            return Err(Errno::ACCESS);
         }
         while !access.truncate && state.unsaved.is_none() && !site.keep_within_reach(state.base()).await {
             let base = state.base();
@@ -141,6 +144,21 @@ impl FileSystem {
             }
         }
         Ok(handle.opened(&state, unchanged))
+    }
+
+    /// Whether another site has closed `file` to the caller, by a change that this one does not show yet.
+    fn is_closed_ahead(&self, caller: Caller, file: &Item, rights: u16) -> bool {
+        let ahead = self.0.site.view().tree().rights_ahead(file);
+        let (later, above) = (ahead.file, ahead.above);
+        if later.is_empty() && above.is_empty() {
+            return false;
+        } else if caller.uid == 0 {
+            let admits_all = |it: &Attrs| it.uid == file.attrs.uid && it.admits_all_of(&file.attrs, rights);
+            return self.acts_for_workstations(caller) && !later.iter().all(admits_all);
+        }
+        let groups = [groups_of(caller.thread).unwrap_or_default(), vec![caller.gid]].concat();
+        later.iter().any(|it| !it.grants(caller.uid, &groups, rights))
+            || above.iter().any(|it| !it.grants(caller.uid, &groups, SEARCH))
     }
 
     /// The handles for writing `file` that the caller may have a descriptor of.

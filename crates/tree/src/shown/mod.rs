@@ -22,4 +22,5 @@ pub(crate) mod newcomers;
 pub(crate) mod record;
 pub(crate) mod renamed;
 pub(crate) mod revisions;
+pub(crate) mod rights_ahead;
 pub(crate) mod shared;
