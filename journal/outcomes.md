@@ -78,7 +78,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K60 | Disks, seeds, bundles and buckets are not encrypted | Open | No script |
 | K61 | Two ways past the guards on private work | Open | No script |
 | K62 | A database's old bytes show when its folder is opened | Does not show | One run of SQLite with its journal in memory, read on three nodes. WAL mode and a journal on disk were not tried |
-| K63 | An old handle revives a file in a closed directory | Open | `old-handle-revives-file-in-closed-directory` |
+| K63 | An old handle revives a file in a closed directory | Fixed | `old-handle-revives-file-in-closed-directory` |
 | K64 | A member can lie | Open | No script |
 | K65 | A snapshot with memory honours a used token | Open | No script |
 | K66 | A newline in an argument forges a line | Open | No script. Seen again: `hawser status $'/tmp/no\nforged'` |

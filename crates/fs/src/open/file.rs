@@ -19,6 +19,7 @@ use crate::open::held_save::HeldSave;
 use crate::open::overlaps::Overwritten;
 use crate::open::pages::PageCache;
 use crate::open::progress::{Change, Progress, SAVE_AFTER};
+use crate::open::reach::Reach;
 use crate::open::stage::Stage;
 use crate::open::table::{Cached, OpenFiles};
 use crate::open::truncation::Truncated;
@@ -58,6 +59,8 @@ pub(crate) struct OpenFile {
     pub awaiting_gap: RwLock<()>,
     /// This node keeps other nodes' saves out until an append has ended. It changes only with the turn.
     pub keeps_right_of_way: AtomicBool,
+    /// Of each user who has opened it for writing, but root.
+    pub(super) reaches: parking_lot::Mutex<Vec<Reach>>,
     pub removal: Removal,
     table: OpenFiles,
 }
@@ -213,6 +216,7 @@ impl OpenFile {
             ino,
             turn: Mutex::new(()),
             state: state.into(),
+            reaches: parking_lot::Mutex::default(),
             lock_owners: Default::default(),
             maker: Default::default(),
             releasing: RwLock::new(()),

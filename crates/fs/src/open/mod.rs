@@ -16,6 +16,7 @@ pub(crate) mod own_side;
 pub(crate) mod page_copies;
 pub(crate) mod pages;
 pub(crate) mod progress;
+mod reach;
 pub(crate) mod read_ahead;
 pub(crate) mod reading;
 pub(crate) mod recovery;

@@ -195,6 +195,9 @@ impl FileSystem {
         Way { name, by_conflict_name, basis, read_before, unread, is_blind }: Way,
     ) -> Arc<Handle> {
         self.0.site.note_opened(&state.item);
+        if access.write {
+            self.note_reach(caller, file, &state.item);
+        }
         let document = process.zip(name);
         let is_foreign = || self.0.site.view().tree().may_hold_foreign_work(&state.item);
         let handle = |id| Handle {

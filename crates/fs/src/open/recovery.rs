@@ -1,4 +1,4 @@
-//! Finds a home for a save to a file that stayed open until the site had forgotten its directory.
+//! Finds a home for a save to a file that stayed open until the site had forgotten its directory, or that was [closed](super::reach).
 
 use hawser_model::{Attrs, Body, Content, Name};
 use hawser_site::Cargo;
@@ -36,7 +36,10 @@ impl FileSystem {
         };
         let dir = all.ok().filter(|all| all.body.is_directory()).map_or(Ino::ROOT, |all| all.ino);
         let at = At { dir, name: name(&format!("{} {:x}", now().date(), now().0)) };
-        tracing::warn!("a file that the site had forgotten was saved; it is now in {RECOVERED}/{}", at.name);
+        tracing::warn!(
+            "a file was saved whose directory is forgotten or closed; it is now in {RECOVERED}/{}",
+            at.name
+        );
         Ok(self.create_for(uid, at, Body::Directory, Attrs::new(0o700, uid, gid)).await?.ino)
     }
 

@@ -359,7 +359,11 @@ impl FileSystem {
         let save = if let Some(own) = own_side { own.redirect(save) } else { save };
         let call = Call::Save(save.clone());
         let is_stopped = || self.has_unlocked_writes(file.ino, state);
-        let saved = match self.call_unless(is_stopped, unsaved.uid, call, cargo.clone()).await? {
+        let saved = match own_side.is_none() && self.are_writers_shut_out(file, state) && !is_stopped() {
+            true => Err(CallError::Forgotten),
+            false => self.call_unless(is_stopped, unsaved.uid, call, cargo.clone()).await?,
+        };
+        let saved = match saved {
             Err(CallError::Forgotten) => self.recover(unsaved.uid, &state.item, save, cargo).await,
             result => result,
         };

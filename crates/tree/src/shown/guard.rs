@@ -50,7 +50,7 @@ pub(crate) fn kept_private(attrs: Attrs, fallen: &Barriers, author: u32) -> Attr
 
 impl View<'_> {
     /// A directory and those above it, from the root down.
-    pub(crate) fn lineage(&self, directory: ObjectId) -> Vec<(ObjectId, Branch)> {
+    pub fn lineage(&self, directory: ObjectId) -> Vec<(ObjectId, Branch)> {
         let load = |id| Some((id, self.object(id)?.branches.swap_remove(0)));
         let mut ascent = Ascent::default();
         let above = |(id, branch): &(ObjectId, Branch)| {
