@@ -1,10 +1,11 @@
 # A mirror closes another site's conflict copy
-Status: open
+Status: fixed
 
 Found by an independent test of the fixes to the commands. A file is edited at the source and moved out of a closed folder, while another site saves it. That site's copy gets mode 600. No bytes are lost, and its owner can `chmod` it.
 
-Cause: `close_for_move` logs a mode for the time being, which narrows the concurrent version too. The later opening does not reach it.
+Cause: `close_for_move` logged a mode for the time being, which narrowed the concurrent version too. The later opening did not reach it. It was a regression of f597c1c2.
 
-It is a regression of f597c1c2, which stays because the leak that it fixed was worse. Not tried yet: save the new bytes before the move, so that a file needs no closing. The move must then wait until that save has succeeded.
+Fix: the new bytes and the move are one command, so the file needs no closing. To save first and move later would show new secrets to the old folder's people. A file is still closed if
+the source's cannot be read, or if its rights or bytes have been changed in the tree too and rights are in dispute.
 
-Test: `tests/defects/commands/mirror-closes-another-sites-conflict-copy.sh`.
+Test: `tests/defects/commands/mirror-closes-another-sites-conflict-copy.sh`. `mirror-moves-secrets-into-the-open.sh` guards the leak. No cost is known.

@@ -33,10 +33,20 @@ impl Pass {
     pub(super) fn merge_file(
         &mut self,
         path: &Path,
-        mut thing: Thing,
+        thing: Thing,
         known: Option<Thing>,
         handle: &Handle,
     ) -> Result<(), Error> {
+        self.step_for_file(path, thing, known, handle)?.map_or(Ok(()), |step| self.push(step))
+    }
+
+    fn step_for_file(
+        &mut self,
+        path: &Path,
+        mut thing: Thing,
+        known: Option<Thing>,
+        handle: &Handle,
+    ) -> Result<Option<Step>, Error> {
         let is_untouched = known.as_ref().is_some_and(|it| {
             (it.inode, it.mtime, &it.attrs) == (thing.inode, thing.mtime, &thing.attrs)
                 && it.inode.changed.is_some()
@@ -48,7 +58,7 @@ impl Pass {
             None => false,
         };
         if is_untouched && !mends && self.mirror.mode != Mode::Compare {
-            return Ok(());
+            return Ok(None);
         }
         thing.twin = known.as_ref().and_then(|it| it.twin.clone());
         let saved = self.read(&mut thing, known.as_ref(), is_untouched, handle)?;
@@ -70,7 +80,7 @@ impl Pass {
             } else if self.mirror.mode == Mode::Compare {
                 step.remark = Some("it was deleted in the tree");
             }
-            return self.push(step);
+            return Ok(Some(step));
         };
 
         let was = known.as_ref().map_or((shown.mtime, &shown.attrs), |it| (it.mtime, &it.attrs));
@@ -82,7 +92,7 @@ impl Pass {
                 let have_same_readers = attrs.same_access(&shown.attrs) && attrs.same_access(&thing.attrs);
                 if !is_sources && !have_same_readers {
                     self.add(&mut step, &thing)?;
-                    return self.push(step);
+                    return Ok(Some(step));
                 }
                 let between = attrs.no_wider_than(&shown.attrs);
                 let save = Save { keeps_present: !is_sources, ..Save::new(shown.ino, content, thing.mtime) };
@@ -101,7 +111,7 @@ impl Pass {
                 }
             }
         }
-        self.push(Step { subject: Some(shown), ..step })
+        Ok(Some(Step { subject: Some(shown), ..step }))
     }
 
     /// Returns it as it is now remembered. A new one is only queued.
@@ -141,8 +151,15 @@ impl Pass {
         })
     }
 
-    /// Moves `known` to where `thing` is, unless it has been moved in the tree too.
-    pub(super) fn follow_move(&mut self, path: &Path, known: &mut Thing, thing: &Thing) -> Result<(), Error> {
+    /// Moves `known` to where `thing` is, unless it has been moved in the tree too. Returns whether it has been merged as well.
+    pub(super) fn follow_move(
+        &mut self,
+        path: &Path,
+        known: &mut Thing,
+        thing: &Thing,
+        handle: &Handle,
+    ) -> Result<bool, Error> {
+        let mut merge = None;
         let mut step = Step::new(path, &Thing { place: thing.place.clone(), ..known.clone() });
         if let Some(shown) = self.shown(known)? {
             let is_in_the_way = self.would_close_loop(thing, &shown)?;
@@ -161,7 +178,23 @@ impl Pass {
                     // Where case is ignored, another spelling is in use by the thing itself.
                     let mode =
                         if self.lookup(&to).is_some() { RenameMode::Replace } else { RenameMode::NoReplace };
-                    self.close_for_move(&mut step, known, thing, &shown)?;
+                    if self.would_expose(known, thing, &shown)? {
+                        // A file is brought up to date in the same command. A closing would also fall on what other sites save meanwhile.
+                        if matches!(shown.body, Body::File(_))
+                            && shown.body == known.body
+                            && known.attrs.same_access(&shown.attrs)
+                        {
+                            let thing = Thing { id: known.id, ..thing.clone() };
+                            // If it cannot be read, the merge that follows says so.
+                            merge =
+                                self.step_for_file(path, thing, Some(known.clone()), handle).ok().flatten();
+                            merge = merge
+                                .filter(|it| it.subject.as_ref().is_some_and(|it| it.seen == shown.seen));
+                        }
+                        if merge.is_none() {
+                            self.close_for_move(&mut step, known, thing, &shown)?;
+                        }
+                    }
                     step.calls.push(Call::Rename {
                         from,
                         to: to.clone(),
@@ -175,8 +208,16 @@ impl Pass {
                 }
             }
         }
-        *known = self.take(step)?;
-        Ok(())
+        match merge {
+            Some(merge) => {
+                step.thing = merge.thing.clone();
+                self.take_together([merge, step]).map(|()| true)
+            }
+            None => {
+                *known = self.take(step)?;
+                Ok(false)
+            }
+        }
     }
 
     /// Whether its move at the source has put it behind a barrier that `shown` is not behind.

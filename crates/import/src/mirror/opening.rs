@@ -60,14 +60,8 @@ impl Pass {
         Ok(true)
     }
 
-    /// Has `step` close what it takes from behind a barrier. Merging it with `thing` opens it again.
-    pub(super) fn close_for_move(
-        &mut self,
-        step: &mut Step,
-        known: &Thing,
-        thing: &Thing,
-        shown: &Item,
-    ) -> Result<(), Error> {
+    /// Whether moving `shown` would take from behind a barrier what the source may no longer have.
+    pub(super) fn would_expose(&self, known: &Thing, thing: &Thing, shown: &Item) -> Result<bool, Error> {
         let may_be_outdated = match (&known.body, &thing.body) {
             // What was saved in the tree stays, with the rights that it has.
             (Body::File(_), _) if shown.body != known.body => !known.attrs.same_access(&thing.attrs),
@@ -76,10 +70,26 @@ impl Pass {
             }
             (was, _) => was.is_directory(),
         };
+        Ok(self.applies() && may_be_outdated && !self.barriers_left(known, thing)?.is_empty())
+    }
+
+    fn barriers_left(&self, known: &Thing, thing: &Thing) -> Result<Vec<Thing>, Error> {
         let entered =
             Vec::from_iter(self.memory.ancestry(thing)?[1..].iter().filter_map(|dir| dir.attrs.barrier()));
         let mut left = self.memory.ancestry(known)?.split_off(1);
         left.retain(|dir| dir.attrs.barrier().is_some_and(|it| !entered.contains(&it)));
+        Ok(left)
+    }
+
+    /// Has `step` close what it [would expose](Self::would_expose). Merging it with `thing` opens it again.
+    pub(super) fn close_for_move(
+        &mut self,
+        step: &mut Step,
+        known: &Thing,
+        thing: &Thing,
+        shown: &Item,
+    ) -> Result<(), Error> {
+        let left = self.barriers_left(known, thing)?;
         let (attrs, is_reopened) = (&shown.attrs, known.attrs.same_access(&shown.attrs));
         // An owner is taken to be in the thing's group.
         let was_owner_kept_out =
@@ -87,7 +97,7 @@ impl Pass {
         let uid = if was_owner_kept_out && is_reopened { self.above.uid } else { attrs.uid };
         let mode = attrs.mode & OWNER_ONLY;
         let closing = attrs.changes_to(&Attrs { mode, uid, ..attrs.clone() });
-        if !self.applies() || !may_be_outdated || closing.is_empty() || left.is_empty() {
+        if closing.is_empty() {
             return Ok(());
         }
         step.calls.extend(set(shown.ino, closing));

@@ -226,6 +226,12 @@ impl Pass {
         self.conclude(step)
     }
 
+    /// Takes both now, or neither.
+    pub(super) fn take_together(&mut self, steps: [Step; 2]) -> Result<(), Error> {
+        self.carry_out(&steps)?;
+        steps.into_iter().try_for_each(|step| self.conclude(step).map(drop))
+    }
+
     /// Takes a step sooner or later.
     pub(super) fn push(&mut self, step: Step) -> Result<(), Error> {
         if !step.changes_tree() {

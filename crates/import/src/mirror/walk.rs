@@ -142,7 +142,9 @@ impl Walk<'_> {
             known = self.former_self(&thing, &handle)?.or_else(|| self.other_spelling(&thing));
             if let Some(known) = &mut known {
                 self.pass.moved.insert(known.id);
-                self.pass.follow_move(path, known, &thing)?;
+                if self.pass.follow_move(path, known, &thing, &handle)? {
+                    return Ok(());
+                }
             }
         }
         thing.id = known.as_ref().map_or_else(|| self.pass.memory.new_id(), |known| known.id);
