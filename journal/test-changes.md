@@ -526,6 +526,6 @@ Each by a tester of that fix. The simulator's checks were only read.
 | 17ed7d4c | **Refused.** `LateBytes` may excuse a site that never had the fork, but also excuses one that had both sides, which is `renamed-copy-leaves-name-missing`. It also accepted any old delete, which has been mended. |
 | c0ca5a58 | Accepted. Its exemption is narrow, and it forbids revival. |
 | dfa62a6f | Accepted, but slightly looser: a once-shown file in the wrong index passes. It should require `remains` for those. Not done. |
-| ec3a0bd9 | Accepted, but it drops the plain rename and delete of a private file, which should be kept as a story of its own. Not done. |
+| ec3a0bd9 | Accepted, but it drops the plain rename and delete of a private file, which should be kept as a story of its own. It now is: `a_repeated_rename_does_not_bring_back_a_private_file_that_was_deleted`. |
 | 3658c1bd | **No verdict.** It undoes a part of a034b8d2, and `nfs-listing-beside-moves-fails` becomes a known failure. |
 | `dated-name-is-replaced-by-unsaved-file` | **No verdict.** It failed a whole run, and then 40 of 40 on a quiet machine, by an older bug that 582031db has too. It now waits until its first files are sealed, and its old form is `unsaved-file-takes-young-files-name`. Its delete and rename also follow at once. |

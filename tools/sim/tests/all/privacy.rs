@@ -229,6 +229,21 @@ fn what_a_restored_site_makes_again_is_not_opened_up_with_its_directory() {
 }
 
 #[test]
+fn a_repeated_rename_does_not_bring_back_a_private_file_that_was_deleted() {
+    for opening in [chmod("home", 0o755), mv("home/d", "d")] {
+        let story = caught_at_home(&[mv("home/d/old", "home/d/f")]).step(Step::Backup(SKARV));
+        let story = by(story, SKARV, KARI, &[rm("home/d/f"), opening.clone()]).meet(SKARV, BERGEN);
+        let story = story.step(Step::Restore(SKARV)).step(Step::Seal(SKARV)).meet(SKARV, TERNE);
+        let story = story.meet(TERNE, BERGEN);
+        assert!(
+            story.0.shown(BERGEN).nodes().all(|node| describe(&node.item.body) != "=secret"),
+            "{opening:?}"
+        );
+        assert!(!is_secret_open_aboard(&story.settle()), "{opening:?}");
+    }
+}
+
+#[test]
 fn what_a_crash_has_caught_is_opened_up_by_whoever_has_it() {
     for opening in [chmod("home", 0o755), mv("home/d", "d"), mv("home/d/f", "f")] {
         for (site, has_settled) in [(SKARV, false), (SKARV, true), (BERGEN, true)] {
