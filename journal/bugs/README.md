@@ -82,9 +82,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unmounted-node-passes-for-ready](unmounted-node-passes-for-ready.md): A node that has been unmounted lazily passes `/ready`
 - [verify-hangs-when-bucket-goes-down](verify-hangs-when-bucket-goes-down.md): `verify` hangs if it is the first to meet a bucket's outage
 - [verify-passes-damaged-metadata](verify-passes-damaged-metadata.md): `verify` passes damage to the metadata's list of tables
-- [verify-passes-deleted-packs](verify-passes-deleted-packs.md): `verify` passes packs that have been deleted under a running node
 - [verify-passes-node-that-cannot-start](verify-passes-node-that-cannot-start.md): `verify` passes a damaged `identity`, without which the node cannot start
-- [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
 ## Fixed (731)
@@ -803,6 +801,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unseen-version-comes-back-to-its-owner](unseen-version-comes-back-to-its-owner.md): The copy of an unseen version showed its owner bytes that were withheld from him
 - [unwinding-work-is-stopped-under-load](unwinding-work-is-stopped-under-load.md): Contained work that was unwinding lost its thread on a loaded machine
 - [verify-into-head-exits-0-on-damage](verify-into-head-exits-0-on-damage.md): `hawser verify | head` exited 0 over damaged files
+- [verify-passes-deleted-packs](verify-passes-deleted-packs.md): `verify` passes packs that have been deleted under a running node
+- [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [void-save-takes-the-name](void-save-takes-the-name.md): A thief's database took the name of the firm's own
 - [wait-after-restore-in-place-returns-early](wait-after-restore-in-place-returns-early.md): After a restore in place, `hawser wait` returns while a committed file has no bytes
 - [wait-at-heir-skips-history-behind-paused-link](wait-at-heir-skips-history-behind-paused-link.md): After a handover, `wait` leaves out the history behind a paused link

@@ -4,38 +4,32 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
-use rustix::fs::OFlags;
+use hawser_reserve::read_past_cache;
 
 const SECTOR_BYTES: u64 = 4096;
-
-/// Somebody's read or save waits behind no more than this.
-const REQUEST_BYTES: usize = 1 << 20;
 
 /// What the file has within `range`. Where it can, it goes past the kernel's cache, which would hide rot, and from which
 /// a pass over all packs would push everything that people use.
 pub(crate) fn read_in_passing(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
-    read_directly(path, range.clone())
-        .or_else(|_| Ok(read_around_bad_sectors(&File::open(path)?, range)?.0.into()))
-}
-
-fn read_directly(path: &Path, range: Range<u64>) -> io::Result<Bytes> {
-    let file = File::options().read(true).custom_flags(OFlags::DIRECT.bits() as i32).open(path)?;
-    let (length, sector) = (length_within(&file, &range)?, SECTOR_BYTES as usize);
-    let mut buffer = vec![0; length.next_multiple_of(sector) + sector];
-    let (start, mut done) = (buffer.as_ptr().align_offset(sector), 0);
-    let aligned = &mut buffer[start..][..length.next_multiple_of(sector)];
-    while done < length {
-        let end = aligned.len().min(done + REQUEST_BYTES);
-        match file.read_at(&mut aligned[done..end], range.start + done as u64)? {
-            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
-            count => done += count,
-        }
+    if let Ok(bytes) = read_past_cache(path, range.clone()) {
+        return Ok(bytes.into());
     }
-    Ok(Bytes::from(buffer).slice(start..start + length))
+    let mut bytes = vec![0; length_within(&File::open(path)?, &range)?];
+    let (mut offset, end) = (range.start, range.start + bytes.len() as u64);
+    while offset < end {
+        let next = end.min((offset + 1).next_multiple_of(SECTOR_BYTES));
+        match read_past_cache(path, offset..next) {
+            Ok(sector) => bytes[(offset - range.start) as usize..][..sector.len()].copy_from_slice(&sector),
+            Err(error) if is_lost_data(&error) => {}
+            Err(error) => return Err(error),
+        }
+        offset = next;
+    }
+    Ok(bytes.into())
 }
 
 fn length_within(file: &File, range: &Range<u64>) -> io::Result<usize> {

@@ -343,6 +343,15 @@ impl Packs {
         }
     }
 
+    /// Whether a restart would find that blob there. The kernel's cache and an open descriptor may have what the disk has not.
+    pub fn has_on_disk(&self, id: BlobId, Location { at, bytes, .. }: Location) -> io::Result<bool> {
+        let range = u64::from(at.offset)..u64::from(at.offset) + u64::from(bytes);
+        match hawser_reserve::read_past_cache(&self.path(at.pack), range) {
+            Err(error) if is_lost_data(&error) => Ok(false),
+            read => Ok(record::decode(&read?.into(), at).is_some_and(|blob| blob.id == id)),
+        }
+    }
+
     fn unread_mark(&self, pack: PackId) -> PathBuf {
         self.layout.path(pack, Kind::Unread)
     }

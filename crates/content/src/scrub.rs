@@ -3,6 +3,7 @@
 //! A scrub reads the packs from end to end, and notes the stretches that hold no sound blob. Then it reads the index from
 //! end to end. **Only the entries that point into such a stretch, or past the end of their pack, are read one by one,** and so is
 //! one for each pack, in case the whole file is another. So a torn record that nothing needs is no damage, and a pack that has gone is.
+//! A blob that the disk has lost, and that can still be read from memory, is stored again.
 
 use std::ops::Range;
 
@@ -10,7 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::record::{Location, PackId, Position};
-use crate::{BlobId, Error, Result, Store, crew};
+use crate::{BlobId, Error, Purpose, Result, Store, crew};
 
 /// What a seek is worth, and about what an entry takes in the index.
 const SEEK_BYTES: u64 = 16 << 10;
@@ -43,6 +44,8 @@ pub struct Scrubbed {
     pub bytes: u64,
     /// Those that are damaged. They are among [`Store::damaged`] too.
     pub damaged: Vec<BlobId>,
+    /// How many the disk had lost, and have been stored again from memory.
+    pub rescued: u64,
     /// What it has cost the disk.
     pub read_bytes: u64,
 }
@@ -64,6 +67,18 @@ impl ScrubPlace {
 impl Store {
     /// Goes on checking all blobs against their hashes, for about `bytes` or to the end of a pack.
     pub fn scrub(&self, after: Option<ScrubPlace>, bytes: u64) -> Result<Scrubbed> {
+        let done = self.scrub_for(after, bytes)?;
+        if done.rescued > 0 {
+            self.sync()?;
+            tracing::warn!(
+                blobs = done.rescued,
+                "the disk has lost content, which was stored again from memory"
+            );
+        }
+        Ok(done)
+    }
+
+    fn scrub_for(&self, after: Option<ScrubPlace>, bytes: u64) -> Result<Scrubbed> {
         let (packs, mut place, mut done) = (&self.0.packs, after.unwrap_or_default(), Scrubbed::default());
         while done.read_bytes < bytes {
             if let Some(after) = place.entry {
@@ -111,6 +126,8 @@ impl Store {
         sound.sort_unstable();
         for (start, end) in sound {
             if offset < start {
+                // It may have been deleted, and would take later saves with it.
+                packs.close(pack);
                 place.doubt(Position { pack, offset }..Position { pack, offset: start });
             }
             offset = offset.max(end);
@@ -133,11 +150,32 @@ impl Store {
             return Ok(());
         }
         done.read_bytes += SEEK_BYTES.max(bytes);
+        let packs = &self.0.packs;
         match self.load(id) {
-            Ok(_) if length.is_none() => _ = lengths.lock().insert(at.pack, self.0.packs.length(at.pack)?),
+            Ok(_) if !packs.has_on_disk(id, location)? && !packs.is_remote(at.pack) => {
+                self.rescue(id, location, done)?
+            }
+            Ok(_) if length.is_none() => _ = lengths.lock().insert(at.pack, packs.length(at.pack)?),
             Ok(_) | Err(Error::Missing(_)) => {}
             Err(Error::Damaged(_)) => done.damaged.push(id),
             Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn rescue(&self, id: BlobId, from: Location, done: &mut Scrubbed) -> Result<()> {
+        // As in compaction, what a sweep has dropped must not come back.
+        let (_alone, packs) = (self.0.reclaiming.lock(), &self.0.packs);
+        if self.locate(id)? != Some(from) {
+            return Ok(());
+        }
+        packs.close(from.at.pack);
+        if let Some(blob) = packs.read(from)?.filter(|blob| blob.id == id) {
+            self.append(&[blob], Purpose::Repair)?;
+            done.rescued += 1;
+        } else {
+            self.note_damage(id);
+            done.damaged.push(id);
         }
         Ok(())
     }

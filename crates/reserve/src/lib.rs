@@ -16,7 +16,7 @@ mod cache;
 mod runway;
 
 pub use ballast::{Ballast, PIECE_BYTES};
-pub use cache::{forget_cache, write_anew};
+pub use cache::{forget_cache, read_past_cache, write_anew};
 pub use runway::Runway;
 
 use std::fs::{File, Metadata};

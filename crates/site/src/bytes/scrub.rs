@@ -319,7 +319,7 @@ impl Site {
         scrub.step_bytes = Some(checked.read_bytes);
         scrub.blobs += checked.blobs;
         scrub.bytes += checked.bytes;
-        scrub.damaged += checked.damaged.len() as u64;
+        scrub.damaged += checked.damaged.len() as u64 + checked.rescued;
         self.repair(checked.damaged).await;
         Ok(checked.last.map_or(Stage::Files(None), |last| Stage::Blobs(Some(last))))
     }
