@@ -10,7 +10,7 @@ use crate::OpenError;
 /// The layout of the directory and of keys. Values carry versions of their own.
 const FORMAT: u8 = 1;
 
-const CURRENT: &str = "current";
+pub(crate) const CURRENT: &str = "current";
 const DAMAGED: &str = "damaged";
 
 /// The generation in use, if there has ever been one.
@@ -26,12 +26,17 @@ pub(crate) fn read_current(dir: &Path) -> Result<Option<u64>, OpenError> {
         return Err(damaged(String::from_utf8_lossy(&reason).into_owned()));
     }
     let Some(bytes) = read(CURRENT)? else { return Ok(None) };
-    let checked = bytes.split_last_chunk().filter(|(record, sum)| blake3::hash(record) == **sum);
-    match checked.and_then(|(record, _)| record.split_first()) {
+    match checked(&bytes).and_then(<[u8]>::split_first) {
         Some((&FORMAT, number)) if let Ok(number) = number.try_into() => Ok(Some(u64::from_be_bytes(number))),
         Some((&found, _)) => Err(OpenError::Format { dir: dir.to_owned(), found }),
         None => Err(damaged(format!("the file `{CURRENT}` fails its checksum"))),
     }
+}
+
+/// The record in `current`, if its checksum holds.
+pub(crate) fn checked(bytes: &[u8]) -> Option<&[u8]> {
+    let (record, sum) = bytes.split_last_chunk()?;
+    (blake3::hash(record) == *sum).then_some(record)
 }
 
 /// Durably switches to a generation, which is not damaged.

@@ -415,3 +415,30 @@ fn checking_finds_one_changed_bit_in_a_table_and_the_next_start_can_be_told() {
     store.snapshot().condemn("a test");
     assert!(matches!(Store::open(dir.path()), Err(OpenError::Damaged { .. })));
 }
+
+#[test]
+fn checking_finds_damage_to_each_small_file_that_a_start_needs() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut store = Store::open(dir.path()).unwrap();
+    store.clear().unwrap();
+    let is_damaged = || matches!(store.snapshot().check_table(None), Err(OpenError::Damaged { .. }));
+    let mut files = Vec::from(["current", "1/version", "1/lock"].map(|name| dir.path().join(name)));
+    for keyspace in ["1/keyspaces/0", "1/keyspaces/1"].map(|name| dir.path().join(name)) {
+        let number = fs::read(keyspace.join("current")).unwrap()[0];
+        files.extend([keyspace.join("current"), keyspace.join(format!("v{number}"))]);
+        files.extend(fs::read_dir(keyspace.join("tables")).unwrap().map(|it| it.unwrap().path()).max());
+    }
+    for file in files {
+        let sound = fs::read(&file).unwrap();
+        if let Some(byte) = sound.get(sound.len() / 2) {
+            let mut bytes = sound.clone();
+            bytes[sound.len() / 2] = byte ^ 4;
+            fs::write(&file, bytes).unwrap();
+            assert!(is_damaged(), "a changed bit in {file:?}");
+        }
+        fs::remove_file(&file).unwrap();
+        assert!(is_damaged(), "without {file:?}");
+        fs::write(&file, sound).unwrap();
+        store.snapshot().check_table(None).unwrap();
+    }
+}

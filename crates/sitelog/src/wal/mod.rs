@@ -81,10 +81,14 @@ pub(crate) fn list(dir: &Path) -> io::Result<Vec<u64>> {
 
 /// Plays the files in `dir`, and changes nothing.
 pub(crate) fn read(dir: &Path) -> io::Result<Found> {
+    read_with(dir, |path| fs::read(path))
+}
+
+fn read_with(dir: &Path, read_file: fn(&Path) -> io::Result<Vec<u8>>) -> io::Result<Found> {
     let (mut log, mut files) = (Log::default(), Files::default());
     for number in list(dir)? {
         let path = path(dir, number);
-        match play(number, &fs::read(&path)?, &mut log, &mut files) {
+        match play(number, &read_file(&path)?, &mut log, &mut files) {
             Ok(()) => {}
             Err(Fault::Damage(what)) => return Ok(Found::Unusable(format!("{}: {what}", path.display()))),
             Err(Fault::Format(error)) => {
@@ -107,7 +111,7 @@ pub(crate) fn find_damage(dir: &Path) -> io::Result<Option<String>> {
     const PAUSE: std::time::Duration = std::time::Duration::from_millis(500);
     let mut earlier = None;
     for _ in 0..LOOKS {
-        let fault = match read(dir) {
+        let fault = match read_with(dir, |path| hawser_reserve::read_past_cache(path, 0..u64::MAX)) {
             Ok(Found::Sound(..)) => break,
             Ok(Found::Unusable(what)) => Some(what),
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
