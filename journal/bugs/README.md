@@ -24,7 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (61)
+## Open, and not reached (60)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
@@ -81,10 +81,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
 - [unmounted-node-passes-for-ready](unmounted-node-passes-for-ready.md): A node that has been unmounted lazily passes `/ready`
 - [verify-hangs-when-bucket-goes-down](verify-hangs-when-bucket-goes-down.md): `verify` hangs if it is the first to meet a bucket's outage
-- [verify-passes-node-that-cannot-start](verify-passes-node-that-cannot-start.md): `verify` passes a damaged `identity`, without which the node cannot start
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (732)
+## Fixed (733)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -802,6 +801,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [verify-into-head-exits-0-on-damage](verify-into-head-exits-0-on-damage.md): `hawser verify | head` exited 0 over damaged files
 - [verify-passes-damaged-metadata](verify-passes-damaged-metadata.md): `verify` passes damage to the metadata's list of tables
 - [verify-passes-deleted-packs](verify-passes-deleted-packs.md): `verify` passes packs that have been deleted under a running node
+- [verify-passes-node-that-cannot-start](verify-passes-node-that-cannot-start.md): `verify` passes a damaged `identity`, without which the node cannot start
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
 - [void-save-takes-the-name](void-save-takes-the-name.md): A thief's database took the name of the firm's own
 - [wait-after-restore-in-place-returns-early](wait-after-restore-in-place-returns-early.md): After a restore in place, `hawser wait` returns while a committed file has no bytes

@@ -22,7 +22,7 @@ pub(crate) fn stamp(dir: &Path) -> Result<(), Error> {
     let path = dir.join(FILE);
     let write = || {
         let mut file = File::create_new(&path)?;
-        file.write_all(format!("{PREFIX}{CURRENT}\n").as_bytes())?;
+        file.write_all(text().as_bytes())?;
         file.sync_all()
     };
     write().map_err(at(&path))
@@ -33,7 +33,7 @@ pub(crate) fn claim(dir: &Path) -> Result<(), Error> {
     let path = dir.join(FILE);
     let write = || {
         let mut file = File::options().write(true).open(&path)?;
-        file.write_all(format!("{PREFIX}{CURRENT}\n").as_bytes())?;
+        file.write_all(text().as_bytes())?;
         file.sync_all()
     };
     if of(dir)? == CURRENT { Ok(()) } else { write().map_err(at(&path)) }
@@ -58,6 +58,10 @@ pub(crate) fn of(dir: &Path) -> Result<u32, Error> {
     }
 }
 
-fn parse(text: &[u8]) -> Option<u32> {
+pub(crate) fn text() -> String {
+    format!("{PREFIX}{CURRENT}\n")
+}
+
+pub(crate) fn parse(text: &[u8]) -> Option<u32> {
     str::from_utf8(text).ok()?.lines().next()?.strip_prefix(PREFIX)?.parse().ok()
 }

@@ -55,6 +55,8 @@ pub(crate) struct Home {
     dir: PathBuf,
     /// The directory itself, locked. The kernel lets go when the process dies.
     handle: File,
+    /// As it was last read or written. Held while the file is written.
+    identity: parking_lot::Mutex<Option<Identity>>,
 }
 
 impl Home {
@@ -99,7 +101,13 @@ impl Home {
         // A predecessor that was just killed holds the lock until the kernel has torn it down.
         for _ in 0..40 {
             match handle.try_lock() {
-                Ok(()) => return Ok(Self { dir: dir.canonicalize().map_err(at(dir))?, handle }),
+                Ok(()) => {
+                    return Ok(Self {
+                        dir: dir.canonicalize().map_err(at(dir))?,
+                        handle,
+                        identity: None.into(),
+                    });
+                }
                 Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(50)),
                 Err(TryLockError::Error(error)) => return Err(at(dir)(error)),
             }
@@ -113,12 +121,34 @@ impl Home {
     }
 
     pub(crate) fn identity(&self) -> Result<Identity, Error> {
-        read(self.dir.join(IDENTITY))?.ok_or_else(|| Error::NotPrepared(self.dir.clone()))
+        let mut known = self.identity.lock();
+        let found = read(self.dir.join(IDENTITY))?.ok_or_else(|| Error::NotPrepared(self.dir.clone()))?;
+        Ok(known.insert(found).clone())
     }
 
     pub(crate) fn set_identity(&self, identity: &Identity) -> Result<(), Error> {
         self.handle.set_permissions(Permissions::from_mode(0o711)).map_err(at(&self.dir))?;
-        self.write(IDENTITY, identity).and_then(|()| self.end_preparation())
+        let mut known = self.identity.lock();
+        self.write(IDENTITY, identity)?;
+        *known = Some(identity.clone());
+        self.end_preparation()
+    }
+
+    /// Writes the two files that a start needs anew, if the disk has damaged them. Returns how many it had.
+    pub(crate) fn mend(&self) -> Result<u64, Error> {
+        let on_disk =
+            |name| hawser_reserve::read_past_cache(&self.dir.join(name), 0..u64::MAX).unwrap_or_default();
+        let (known, mut mended) = (self.identity.lock(), Vec::new());
+        if let Some(identity) = known.as_ref().filter(|_| checked(&on_disk(IDENTITY)).is_none()) {
+            self.write(IDENTITY, identity)?;
+            mended.push(IDENTITY);
+        }
+        if format::parse(&on_disk(format::FILE)) != Some(format::CURRENT) {
+            self.replace(format::FILE, format::text().as_bytes(), 0o644)?;
+            mended.push(format::FILE);
+        }
+        mended.iter().for_each(|file| tracing::warn!(file, "a damaged file was written again from memory"));
+        Ok(mended.len() as u64)
     }
 
     /// `None` if they are not known, or the file is damaged. The node can run without.
@@ -226,13 +256,17 @@ impl Home {
 
     /// Durably and atomically.
     fn write<T: Serialize + ?Sized>(&self, name: &str, record: &T) -> Result<(), Error> {
-        let (path, next) = (self.dir.join(name), self.dir.join(format!("{name}.next")));
         let mut bytes = codec::encode(record);
         bytes.extend(*blake3::hash(&bytes).as_bytes());
+        self.replace(name, &bytes, 0o600)
+    }
+
+    fn replace(&self, name: &str, bytes: &[u8], mode: u32) -> Result<(), Error> {
+        let (path, next) = (self.dir.join(name), self.dir.join(format!("{name}.next")));
         let replace = || {
             let mut file =
-                OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&next)?;
-            file.write_all(&bytes)?;
+                OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&next)?;
+            file.write_all(bytes)?;
             file.sync_all()?;
             fs::rename(&next, &path)?;
             self.handle.sync_all()
@@ -273,13 +307,17 @@ fn read<T: DeserializeOwned>(path: PathBuf) -> Result<Option<T>, Error> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         read => read.map_err(at(&path))?,
     };
-    let record = match bytes.split_last_chunk() {
-        Some((record, sum)) if blake3::hash(record) == *sum => {
-            codec::decode(record).map_err(|e| e.to_string())
-        }
-        _ => Err("its checksum is wrong".to_owned()),
+    let record = match checked(&bytes) {
+        Some(record) => codec::decode(record).map_err(|e| e.to_string()),
+        None => Err("its checksum is wrong".to_owned()),
     };
     record.map(Some).map_err(|reason| Error::Damaged { path, reason })
+}
+
+/// The record in a file, if its checksum holds.
+fn checked(bytes: &[u8]) -> Option<&[u8]> {
+    let (record, sum) = bytes.split_last_chunk()?;
+    (blake3::hash(record) == *sum).then_some(record)
 }
 
 pub(crate) fn is_prepared(dir: &Path) -> bool {

@@ -134,6 +134,12 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
             Err(error) => return Err(Error::Unusable { dir: home.dir().into(), reason: error.to_string() }),
         }
     };
+    // The site must not keep the directory locked.
+    let files = Arc::downgrade(&home);
+    node.site.scrub_also(move || {
+        let mended = files.upgrade().map_or(Ok(0), |home| home.mend());
+        mended.map_err(|error| format!("do not stop this node until this file can be written again: {error}"))
+    });
     starting.get_or_init(|| node.clone());
     tasks.spawn(node.clone().learn_names());
     let doorman = node.clone();

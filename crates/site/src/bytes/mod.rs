@@ -116,6 +116,7 @@ pub(crate) struct Keeper {
     /// To whoever stages programs' writes on this node.
     departures: Mutex<Option<mpsc::Sender<Departure>>>,
     findings: Mutex<damage::Findings>,
+    mend_own_files: std::sync::OnceLock<scrub::MendFiles>,
 }
 
 impl Keeper {
@@ -138,6 +139,7 @@ impl Keeper {
             pulling: Mutex::default(),
             missed: Mutex::default(),
             findings: Mutex::default(),
+            mend_own_files: Default::default(),
             shares: Default::default(),
             listings: Mutex::default(),
             departures: Mutex::default(),

@@ -39,6 +39,8 @@ const TRIES: usize = 5;
 
 pub(super) const MAX_NAMED: usize = 1000;
 
+pub(super) type MendFiles = Box<dyn Fn() -> Result<u64, String> + Send + Sync>;
+
 /// How far one node's scrub has come, and what it has found.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Scrub {
@@ -121,6 +123,11 @@ fn pause_after(bytes: u64, took: Duration, stored_bytes: u64) -> Duration {
 }
 
 impl Site {
+    /// Has each scrub call `mend` for the node's other files. That says how many it has written anew, or what stays damaged.
+    pub fn scrub_also(&self, mend: impl Fn() -> Result<u64, String> + Send + Sync + 'static) {
+        self.0.keeper.mend_own_files.get_or_init(|| Box::new(mend));
+    }
+
     pub(super) fn serve_scrubs(&self) {
         let site = self.clone();
         self.0.net.serve(Service::Scrub, move |_, request| {
@@ -280,6 +287,14 @@ impl Site {
 
     async fn check_log(&self, scrub: &mut Scrub) -> content::Result<Stage> {
         scrub.metadata = self.0.log.find_damage().await?;
+        // Without a site log, the directory may not be this node's any more.
+        if scrub.metadata.is_none() {
+            let site = self.clone();
+            match blocking(move || site.0.keeper.mend_own_files.get().map_or(Ok(0), |mend| mend())).await {
+                Ok(mended) => scrub.damaged += mended,
+                Err(what) => scrub.metadata = Some(what),
+            }
+        }
         self.0.keeper.findings.lock().log = scrub.metadata.clone();
         if let Some(what) = &scrub.metadata {
             tracing::error!("the site log is damaged ({what}); see `hawser verify`");
