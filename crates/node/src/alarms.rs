@@ -83,6 +83,8 @@ pub enum AlarmKind {
     UnknownLevel,
     /// Another node of this site has not answered for some time.
     NodeDown,
+    /// This node's disk fails writes, so saves on its mount wait or fail.
+    DiskFailed,
 }
 
 impl AlarmKind {
@@ -104,6 +106,15 @@ impl Node {
              Stop the node, move them elsewhere, start it, and bring them in with `hawser import`",
             covered.path.display()
         )))
+    }
+
+    /// What makes this node's mount unusable, however well its site is.
+    pub(crate) fn own_fault(&self) -> Option<Alarm> {
+        if self.site.log().is_disk_failing() || self.site.content().has_failed() {
+            let message = "this node's disk has failed a write, so saves here wait or fail. See to the disk, then restart the node";
+            return Some(AlarmKind::DiskFailed.because(message));
+        }
+        None
     }
 
     /// The alarms that go with the rest of `report`.

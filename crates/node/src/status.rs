@@ -80,7 +80,12 @@ impl Node {
         self.report_peers(caller, &view, contact, &mut report);
         let alarms = block_in_place(|| self.alarms(caller, &view, &report));
         report.alarms.splice(..0, alarms);
-        report.usable &= self.site.log().outdated_by().is_none();
+        let fault = block_in_place(|| self.own_fault());
+        if fault.is_some() {
+            report.as_of = current_at.map(|time| Time::from(time).to_string());
+        }
+        report.usable &= fault.is_none() && self.site.log().outdated_by().is_none();
+        report.alarms.extend(fault);
         report
     }
 

@@ -407,6 +407,11 @@ impl SiteLog {
         self.node().write_failed.notified().await;
     }
 
+    /// Whether this node's disk is refusing the log, for another reason than lack of room.
+    pub fn is_disk_failing(&self) -> bool {
+        self.node().store.writer().is_failing()
+    }
+
     /// How far this node has applied the log.
     pub fn applied(&self) -> watch::Receiver<Index> {
         self.node().machine.index.clone()

@@ -33,18 +33,18 @@ async fn health(State(node): State<Starting>) -> (StatusCode, String) {
 }
 
 /// For failing over: one damaged file must not take every node of a site out of service.
-async fn ready(State(node): State<Starting>) -> (StatusCode, &'static str) {
-    match node.get().filter(|node| node.is_serving()) {
-        Some(node) if node.site.log().outdated_by().is_some() => {
-            (StatusCode::SERVICE_UNAVAILABLE, "superseded\n")
-        }
-        Some(node) if node.fresh().await.is_ok() => (StatusCode::OK, "ok\n"),
-        Some(node) if node.why_unusable().kind == AlarmKind::Behind => {
-            (StatusCode::SERVICE_UNAVAILABLE, "behind\n")
-        }
-        Some(_) => (StatusCode::SERVICE_UNAVAILABLE, "no majority\n"),
-        None => (StatusCode::SERVICE_UNAVAILABLE, "starting\n"),
-    }
+async fn ready(State(node): State<Starting>) -> (StatusCode, String) {
+    let why_not = match node.get().filter(|node| node.is_serving()) {
+        Some(node) if node.site.log().outdated_by().is_some() => "superseded".to_owned(),
+        Some(node) if node.fresh().await.is_ok() => match tokio::task::block_in_place(|| node.own_fault()) {
+            Some(fault) => fault.kind.to_string(),
+            None => return (StatusCode::OK, "ok\n".to_owned()),
+        },
+        Some(node) if node.why_unusable().kind == AlarmKind::Behind => "behind".to_owned(),
+        Some(_) => "no majority".to_owned(),
+        None => "starting".to_owned(),
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, why_not + "\n")
 }
 
 async fn metrics(State(node): State<Starting>) -> Result<impl IntoResponse, StatusCode> {

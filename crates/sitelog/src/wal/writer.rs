@@ -42,6 +42,7 @@ struct Job {
 #[derive(Default)]
 struct Flags {
     stalled: AtomicBool,
+    failing: AtomicBool,
     closed: AtomicBool,
     keeps_all: AtomicBool,
     delay: Delay,
@@ -98,6 +99,11 @@ impl Writer {
         self.flags.stalled.load(Ordering::Relaxed)
     }
 
+    /// Whether it does so for another reason than lack of room.
+    pub fn is_failing(&self) -> bool {
+        self.flags.failing.load(Ordering::Relaxed)
+    }
+
     /// How long its rounds take.
     pub fn delay(&self) -> &Delay {
         &self.flags.delay
@@ -142,6 +148,7 @@ fn run(mut tail: Tail, queue: &mpsc::Receiver<Job>, flags: &Flags) {
         }
         sync |= flags.keeps_all.load(Ordering::Relaxed);
         while let Err(error) = flags.delay.time(sync, || tail.write(&records, sync)) {
+            flags.failing.store(!hawser_reserve::is_full(&error), Ordering::Relaxed);
             if !flags.stalled.swap(true, Ordering::Relaxed) {
                 tracing::error!("cannot write the site log, and will keep trying: {error}");
             }
@@ -150,6 +157,7 @@ fn run(mut tail: Tail, queue: &mpsc::Receiver<Job>, flags: &Flags) {
             }
             thread::sleep(RETRY_AFTER);
         }
+        flags.failing.store(false, Ordering::Relaxed);
         if flags.stalled.swap(false, Ordering::Relaxed) {
             tracing::info!("the site log can be written again");
         }
