@@ -85,6 +85,8 @@ pub enum AlarmKind {
     NodeDown,
     /// This node's disk fails writes, so saves on its mount wait or fail.
     DiskFailed,
+    /// This node's tree is no longer at its mount point.
+    Unmounted,
 }
 
 impl AlarmKind {
@@ -114,7 +116,15 @@ impl Node {
             let message = "this node's disk has failed a write, so saves here wait or fail. See to the disk, then restart the node";
             return Some(AlarmKind::DiskFailed.because(message));
         }
-        None
+        // A superseded node has unmounted the tree itself, and says so.
+        let mountpoint = &self.covered.get().filter(|_| self.site.log().outdated_by().is_none())?.path;
+        let found = hawser_fs::locate(mountpoint).ok()?;
+        found.is_none_or(|mount| mount.data_dir.to_string_lossy() != self.data.to_string_lossy()).then(|| {
+            AlarmKind::Unmounted.because(format!(
+                "the tree is no longer mounted at {}. Restart the node",
+                mountpoint.display()
+            ))
+        })
     }
 
     /// The alarms that go with the rest of `report`.
