@@ -411,6 +411,13 @@ impl Store {
         Ok(Space::measure(&self.0.dir.0, self.0.reserve.held_bytes(), self.0.reserve_bytes)?)
     }
 
+    /// Whether the disk can take hardly any more files, whatever room it has. Some file systems set no limit.
+    pub fn lacks_inodes(&self) -> bool {
+        const FEW_INODES: u64 = 100;
+        rustix::fs::fstatvfs(&self.0.dir.0)
+            .is_ok_and(|disk| disk.f_favail < disk.f_files.div_ceil(100).min(FEW_INODES))
+    }
+
     /// Whether a flush has failed. It then stores nothing more until it is opened again.
     pub fn has_failed(&self) -> bool {
         self.0.packs.has_failed()

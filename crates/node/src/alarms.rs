@@ -155,7 +155,10 @@ impl Node {
             let message = "this node's bucket does not answer, so reads of the files in it may wait";
             alarms.push(AlarmKind::BucketDown.because(message));
         }
-        alarms.extend(self.site.full_disk().map(disk_alarm));
+        alarms.extend(self.site.full_disk().map(disk_alarm).or_else(|| {
+            let message = "this node's disk has no inodes left, or few, so saves will be refused. Remove other programs' files from it";
+            self.site.content().lacks_inodes().then(|| AlarmKind::DiskFull.because(message))
+        }));
         alarms.extend(self.site.content().bucket_access().and_then(bucket_alarm));
         if let Some(Err(why)) = self.console.as_ref().map(|console| console.address()) {
             alarms.push(AlarmKind::ConsolePortTaken.because(why));
