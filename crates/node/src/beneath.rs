@@ -97,6 +97,15 @@ impl Node {
                 it.incoming_bytes = it.incoming_bytes.saturating_add(frozen.bytes);
             });
         }
+        let all_kept =
+            within_limit(view.kept_for_revisions().filter(|it| view.is_frozen(it.object)), |kept| {
+                let mut child_with =
+                    |id| view.places_of(id).into_iter().find_map(|place| climber.child_above(place));
+                // A revision that is coming beneath `dir` has been counted.
+                if kept.awaited.and_then(&mut child_with).is_none() {
+                    count(child_with(kept.object), &|it| it.incoming_files += 1);
+                }
+            });
         let mut conflicts = self.conflicts.by_directory(caller, &view);
         let own_conflicts = conflicts.remove(&dir).unwrap_or(0);
         for (inner, conflicts) in conflicts {
@@ -107,7 +116,11 @@ impl Node {
 
         let children =
             children.into_iter().map(|(name, unfinished)| ChildReport { name: name.to_string(), unfinished });
-        Some(Beneath { total, complete: all_tentative && all_incoming, children: children.collect() })
+        Some(Beneath {
+            total,
+            complete: all_tentative && all_incoming && all_kept,
+            children: children.collect(),
+        })
     }
 }
 

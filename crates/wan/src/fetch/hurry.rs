@@ -1,9 +1,9 @@
 //! `hawser fetch`: putting the incoming files under a path before all others, and waiting for them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use hawser_model::{Attrs, Name, ObjectId, Seen};
+use hawser_model::{Attrs, Name, ObjectId, Place, Seen};
 use hawser_tree::View;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
@@ -25,6 +25,7 @@ pub struct Scope {
 
 impl Scope {
     /// The versions in it that are incoming, with their sizes, in directories that pass `may_list`.
+    /// Among them are those elsewhere for whose sake a file in it is kept as it was.
     pub fn incoming(&self, view: &View, may_list: impl Fn(&Attrs) -> bool) -> Vec<(Seen, u64)> {
         let mut inside: HashMap<ObjectId, bool> = self.directories.iter().map(|&dir| (dir, true)).collect();
         let mut is_inside = |mut dir: ObjectId| {
@@ -41,10 +42,15 @@ impl Scope {
             inside.extend(path.into_iter().map(|dir| (dir, verdict)));
             verdict
         };
-        let wants = view.wants(None).filter(|want| match &self.name {
-            Some(name) => self.directories.contains(&want.place.parent) && want.place.name == *name,
-            None => is_inside(want.place.parent),
-        });
+        let mut covers = |place: &Place| match &self.name {
+            Some(name) => self.directories.contains(&place.parent) && place.name == *name,
+            None => is_inside(place.parent),
+        };
+        let kept = view.kept_for_revisions().filter(|it| view.is_frozen(it.object)).chain(view.frozen());
+        let kept = kept.filter(|it| view.places_of(it.object).iter().any(&mut covers));
+        let awaited: HashSet<ObjectId> = kept.filter_map(|it| it.awaited).collect();
+        let wants =
+            view.wants(None).filter(|want| awaited.contains(&want.seen.object) || covers(&want.place));
         wants.map(|want| (want.seen, want.content.size)).collect()
     }
 }
