@@ -24,7 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (56)
+## Open, and not reached (55)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
@@ -76,10 +76,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [tried-backup-takes-live-nodes-locks](tried-backup-takes-live-nodes-locks.md): A copy of a node's disk that is started beside the live site passes for that node, and takes its locks
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
-- [verify-hangs-when-bucket-goes-down](verify-hangs-when-bucket-goes-down.md): `verify` hangs if it is the first to meet a bucket's outage
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (737)
+## Fixed (738)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -798,6 +797,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unseen-delete-misnames-and-hides-copy](unseen-delete-misnames-and-hides-copy.md): Deleting an unseen save makes a misnamed copy, which its author does not see for a while
 - [unseen-version-comes-back-to-its-owner](unseen-version-comes-back-to-its-owner.md): The copy of an unseen version showed its owner bytes that were withheld from him
 - [unwinding-work-is-stopped-under-load](unwinding-work-is-stopped-under-load.md): Contained work that was unwinding lost its thread on a loaded machine
+- [verify-hangs-when-bucket-goes-down](verify-hangs-when-bucket-goes-down.md): `verify` hangs if it is the first to meet a bucket's outage
 - [verify-into-head-exits-0-on-damage](verify-into-head-exits-0-on-damage.md): `hawser verify | head` exited 0 over damaged files
 - [verify-passes-damaged-metadata](verify-passes-damaged-metadata.md): `verify` passes damage to the metadata's list of tables
 - [verify-passes-deleted-packs](verify-passes-deleted-packs.md): `verify` passes packs that have been deleted under a running node

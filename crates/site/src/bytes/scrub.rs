@@ -36,6 +36,7 @@ const REST: Duration = Duration::from_secs(7 * 86_400);
 /// A node that takes longer than this over one step is reported as silent.
 const STEP_DEADLINE: Duration = Duration::from_secs(300);
 const TRIES: usize = 5;
+const BUCKET_IS_DOWN: &str = "its bucket does not answer";
 
 pub(super) const MAX_NAMED: usize = 1000;
 
@@ -134,7 +135,7 @@ impl Site {
             let site = site.clone();
             async move {
                 let Ok(scrub) = codec::decode(&request) else { return Bytes::new() };
-                codec::encode(&site.scrub_step(scrub).await).into()
+                codec::encode(&site.verify_step(scrub).await).into()
             }
         });
     }
@@ -212,7 +213,7 @@ impl Site {
 
     async fn scrub_step_on(&self, node: &NodeAddr, mut scrub: Scrub) -> Scrub {
         if node.id == self.node() || scrub.stage == Stage::Done {
-            return self.scrub_step(scrub).await;
+            return self.verify_step(scrub).await;
         }
         let request = Bytes::from(codec::encode(&scrub));
         for _ in 0..TRIES {
@@ -226,11 +227,25 @@ impl Site {
         scrub
     }
 
+    /// A step's reads outwait an outage of the bucket. That suits the pass in the background, but here somebody is waiting.
+    async fn verify_step(&self, mut scrub: Scrub) -> Scrub {
+        let mut step = std::pin::pin!(self.scrub_step(scrub.clone()));
+        loop {
+            match timeout(STEP_EVERY, &mut step).await {
+                Ok(next) => return next,
+                Err(_) if self.is_cut_off_from_bucket() => break,
+                Err(_) => {}
+            }
+        }
+        scrub.fail(BUCKET_IS_DOWN);
+        scrub
+    }
+
     async fn scrub_step(&self, mut scrub: Scrub) -> Scrub {
         self.ready().await;
         let next = match scrub.stage.clone() {
             Stage::Done => return scrub,
-            _ if self.is_cut_off_from_bucket() => Err(io::Error::other("its bucket does not answer").into()),
+            _ if self.is_cut_off_from_bucket() => Err(io::Error::other(BUCKET_IS_DOWN).into()),
             Stage::Log => self.check_log(&mut scrub).await,
             Stage::Tables(after) => self.check_table(&mut scrub, after).await,
             Stage::Blobs(after) => self.check_blobs(&mut scrub, after).await,
