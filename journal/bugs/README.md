@@ -24,13 +24,12 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (55)
+## Open, and not reached (54)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
 - [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
 - [crash-undoes-confirmed-delete](crash-undoes-confirmed-delete.md): A crash undoes a delete if the name was made again within 2 s
-- [damage-beyond-a-thousand-files-blocks-waits](damage-beyond-a-thousand-files-blocks-waits.md): With over 1,000 damaged files that were never sent, `wait` does not return
 - [damaged-node-on-full-disk-never-returns](damaged-node-on-full-disk-never-returns.md): A node with damaged metadata and a nearly full disk never catches up
 - [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
 - [glance-and-closed-flag-pass-for-reading](glance-and-closed-flag-pass-for-reading.md): A stale editor that first patches the header through another open saves with no copy
@@ -78,7 +77,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (738)
+## Fixed (739)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -178,6 +177,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [cut-off-node-maps-old-version](cut-off-node-maps-old-version.md): A mapping on a running node that had no lease showed an old version
 - [cut-off-node-sends-old-version](cut-off-node-sends-old-version.md): `sendfile` on a node that is cut off sends an old version
 - [cut-off-restored-site-honours-used-token](cut-off-restored-site-honours-used-token.md): A restored site that can reach no other honours a used token
+- [damage-beyond-a-thousand-files-blocks-waits](damage-beyond-a-thousand-files-blocks-waits.md): With over 1,000 damaged files that were never sent, `wait` does not return
 - [damage-met-by-a-follower-is-not-repaired](damage-met-by-a-follower-is-not-repaired.md): Damage that a follower met was not fetched from another site
 - [damaged-file-holds-up-delivery](damaged-file-holds-up-delivery.md): One damaged file on an old disk kept all of its saves from being delivered
 - [damaged-old-version-blocks-wait-behind-pause](damaged-old-version-blocks-wait-behind-pause.md): A damaged old version blocks `wait` behind a pause

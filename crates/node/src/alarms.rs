@@ -230,11 +230,7 @@ impl Node {
             Some(content) => store.has_damage_in(content).unwrap_or(true),
             None => {
                 let top = view.path(item.ino).unwrap_or_default();
-                self.site
-                    .damage()
-                    .paths
-                    .iter()
-                    .any(|file| file.starts_with(&top) && may_see(caller, view, file))
+                self.site.damaged_paths().any(|file| file.starts_with(&top) && may_see(caller, view, &file))
             }
         }
     }

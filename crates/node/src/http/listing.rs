@@ -79,8 +79,9 @@ impl Node {
             let incoming_files = counted.map(|it| it.total.incoming_files);
             let children = beneath.into_iter().flat_map(|beneath| beneath.children);
             let unfinished: HashMap<_, _> = children.map(|child| (child.name, child.unfinished)).collect();
-            let damaged = self.site.damage().paths;
-            let damaged = Vec::from_iter(damaged.iter().filter_map(|file| file.strip_prefix(path)?.first()));
+            let damaged =
+                self.site.damaged_paths().filter_map(|file| file.strip_prefix(path)?.first().cloned());
+            let damaged = std::collections::BTreeSet::from_iter(damaged);
             let describe = |Listed { name, ino, kind }: Listed| {
                 let item = view.stat(ino)?;
                 let is_committed = rows.is_committed(ino)? && !unsaved.contains(&ino);
@@ -94,7 +95,7 @@ impl Node {
                     state: if is_committed { State::Committed } else { State::Tentative },
                     incoming: view.is_incoming(ino),
                     conflict: view.has_conflict(ino),
-                    damaged: damaged.contains(&&name),
+                    damaged: damaged.contains(&name),
                     all_committed: all_committed(is_committed, beneath, names_all || kind != Kind::Directory),
                     beneath,
                     name: name.to_string(),

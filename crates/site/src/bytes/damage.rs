@@ -50,15 +50,21 @@ pub fn holds_sound(store: &Store, content: Content) -> content::Result<bool> {
 impl Site {
     /// What is known to be damaged on this node. It reads the paths from the disk.
     pub fn damage(&self) -> Damage {
-        let Findings { log, tables, files, searched_after } = self.0.keeper.findings.lock().clone();
-        let (blobs, view) = (self.content().damaged().len() as u64, self.view());
-        let files = files.into_iter().filter(|_| blobs > 0);
+        let Findings { log, tables, searched_after, .. } = self.0.keeper.findings.lock().clone();
+        let blobs = self.content().damaged().len() as u64;
         Damage {
             blobs,
-            paths: files.filter_map(|(id, content)| view.tree().path_of(id, content)).collect(),
+            paths: self.damaged_paths().take(MAX_NAMED).collect(),
             is_searching: blobs > 0 && searched_after != self.content().damage_found(),
             metadata: log.into_iter().chain(tables).collect(),
         }
+    }
+
+    /// All the files that are known to be unreadable on this node. It reads each path from the disk.
+    pub fn damaged_paths(&self) -> impl Iterator<Item = Vec<Name>> + use<> {
+        let (is_mended, view) = (self.content().damaged().is_empty(), self.view());
+        let files = if is_mended { Vec::new() } else { self.0.keeper.findings.lock().files.clone() };
+        files.into_iter().filter_map(move |(id, content)| view.tree().path_of(id, content))
     }
 
     /// The damaged versions that other sites may be waiting for: at the primary all, and elsewhere those that it lacks.
@@ -111,8 +117,8 @@ impl Site {
         let (mut files, mut after) = (Vec::new(), None);
         loop {
             let (last, found) = self.find_shown(after, Store::has_damage_in).await?;
-            files.extend(found.into_iter().take(MAX_NAMED - files.len()));
-            if last.is_none() || files.len() == MAX_NAMED || self.content().damaged().is_empty() {
+            files.extend(found);
+            if last.is_none() || self.content().damaged().is_empty() {
                 return Ok(files);
             }
             after = last;

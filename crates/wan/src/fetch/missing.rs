@@ -54,12 +54,14 @@ impl Wan {
             }
             // An unreadable file holds up only other sites, so it is left as it is while none is within reach.
             if !damaged.is_empty() && self.contact().await.is_some_and(|it| !it.connected.is_empty()) {
-                let lost = self.held_nowhere(damaged.clone(), opened).await;
-                site.report_missing(&Vec::from_iter(lost.iter().map(|(seen, _)| seen.object))).await;
-                for &(seen, content) in lost.iter().take_while(|_| site.view().tree().is_primary()) {
-                    site.disown(seen, content).await;
+                for damaged in damaged.chunks(MAX_BATCH) {
+                    let lost = self.held_nowhere(damaged.to_vec(), opened).await;
+                    site.report_missing(&Vec::from_iter(lost.iter().map(|(seen, _)| seen.object))).await;
+                    for &(seen, content) in lost.iter().take_while(|_| site.view().tree().is_primary()) {
+                        site.disown(seen, content).await;
+                    }
+                    self.say_absent(&lost).await;
                 }
-                self.say_absent(&lost).await;
             }
             self.land_those_here(&block_in_place(|| self.perhaps_mended(&last, &damaged))).await;
             let due = [doubted, damaged].concat();
@@ -77,6 +79,7 @@ impl Wan {
         let versions =
             suspect.iter().copied().chain(view.missing_versions()).take_while(|_| view.is_primary());
         let disowned = versions.filter(|(seen, _)| view.has_landed(*seen) && !view.is_stored(*seen));
+        let damaged = HashSet::<_>::from_iter(damaged);
         disowned.filter(|version| !damaged.contains(version)).take(MAX_BATCH).collect()
     }
 
