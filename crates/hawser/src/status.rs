@@ -271,9 +271,12 @@ fn path(out: &mut dyn Write, report: &PathReport) -> io::Result<()> {
         );
     }
     let state = match report.state {
-        State::Committed if report.all_committed == Some(false) => {
-            "tentative (some of what it holds is not yet safe at the primary site)"
-        }
+        State::Committed if report.all_committed == Some(false) => match &report.beneath {
+            Some(it) if it.total.tentative > 0 => {
+                "tentative (some of what it holds is not yet safe at the primary site)"
+            }
+            _ => "tentative (its new rights or attributes are not yet safe at the primary site)",
+        },
         State::Committed if report.all_committed.is_none() && report.beneath.is_none() => {
             "unknown (you may not list what it holds)"
         }

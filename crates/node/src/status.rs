@@ -124,7 +124,8 @@ impl Node {
             let is_committed = !is_unsaved && rows.is_committed(ino)?;
             let beneath = self.beneath(caller, &rows, &unsaved, ino);
             let is_complete = beneath.as_ref().map_or(!item.body.is_directory(), |it| it.complete);
-            let all_committed = all_committed(is_committed, beneath.as_ref().map(|it| it.total), is_complete);
+            let is_settled = is_committed && !rows.log().has_tentative_attrs(ino)?;
+            let all_committed = all_committed(is_settled, beneath.as_ref().map(|it| it.total), is_complete);
             Ok::<_, PathError>(PathReport {
                 path: spell(path),
                 state: if is_committed { State::Committed } else { State::Tentative },

@@ -22,6 +22,21 @@ impl Log<'_> {
             }))
     }
 
+    /// Whether a change that has no CSN yet has given it other rights or attributes. That makes no new version.
+    pub fn has_tentative_attrs(&self, ino: Ino) -> Result<bool, CallError> {
+        let (attrs, members) = (self.view.stat(ino)?.attrs, self.view.members_of(ino)?);
+        let objects = || members.iter().map(|(seen, _)| seen.object);
+        let committed = Vec::from_iter(objects().filter_map(|id| committed_state(&self.view, self.rows, id)));
+        // The committed state also moves on under a file that is merely kept as it was.
+        let is_changed = |id| {
+            self.view.object_and_status(id).1
+                || self.view.drafts().iter().any(|draft| draft.objects.contains(&id))
+        };
+        Ok(!committed.is_empty()
+            && committed.iter().flat_map(|object| &object.branches).all(|branch| branch.attrs != attrs)
+            && objects().any(is_changed))
+    }
+
     /// Whether this site has heard that its commits may not stand, or is replacing them. It cannot tell which will.
     /// After a takeover that lasts until the new primary opens an epoch, having said which bytes it lacks.
     pub fn may_give_way(&self) -> bool {

@@ -85,6 +85,7 @@ impl Node {
             let describe = |Listed { name, ino, kind }: Listed| {
                 let item = view.stat(ino)?;
                 let is_committed = rows.is_committed(ino)? && !unsaved.contains(&ino);
+                let is_settled = is_committed && !rows.log().has_tentative_attrs(ino)?;
                 let beneath = unfinished.get(&name.to_string()).copied().filter(|_| kind == Kind::Directory);
                 Ok(Item {
                     key: encode(name.as_bytes()),
@@ -96,7 +97,7 @@ impl Node {
                     incoming: view.is_incoming(ino),
                     conflict: view.has_conflict(ino),
                     damaged: damaged.contains(&name),
-                    all_committed: all_committed(is_committed, beneath, names_all || kind != Kind::Directory),
+                    all_committed: all_committed(is_settled, beneath, names_all || kind != Kind::Directory),
                     beneath,
                     name: name.to_string(),
                 })
