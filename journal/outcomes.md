@@ -39,7 +39,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K21 | A rejoining site loses its changes of modes and members | Fixed | `such_a_site_changes_modes_and_owners_again_and_leaves_the_fleets_changes`, `such_a_site_changes_the_members_again_if_it_has_the_authority`. In the simulator only, and members only at a site with the authority |
 | K22 | `ß` is `ss` in an older fleet | Open | No script |
 | K23 | Neither a file nor its backup shows in a long backlog | Fixed | `a_file_stands_in_for_a_backup_that_came_earlier_among_a_thousand_incoming_files` |
-| K24 | `committed` beside a silent node's writes | Open | `status-committed-beside-silent-node` |
+| K24 | `committed` beside a silent node's writes | Fixed | `status-committed-beside-silent-node` |
 | K25 | Windows reports a delete that failed | Open | `samba-delete-is-refused-only-at-close` |
 | K26 | Closing a duplicate publishes half a rewrite | Open | No script |
 | K27 | A broken save leaves an edit under the backup's name | Fixed | `first-slow-save-breaks-off-and-name-stays-empty` |

@@ -277,6 +277,10 @@ fn path(out: &mut dyn Write, report: &PathReport) -> io::Result<()> {
             }
             _ => "tentative (its new rights or attributes are not yet safe at the primary site)",
         },
+        State::Committed if !report.silent_nodes.is_empty() => &format!(
+            "unknown (no answer from {}, where it may be open)",
+            plain(&report.silent_nodes.join(", "))
+        ),
         State::Committed if report.all_committed.is_none() && report.beneath.is_none() => {
             "unknown (you may not list what it holds)"
         }

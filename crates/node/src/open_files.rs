@@ -200,12 +200,21 @@ impl Node {
 
     /// The files with writes that no disk has, on any node of the site. Ask before taking a view of the site.
     pub(crate) async fn unsaved(&self) -> HashSet<Ino> {
+        self.unsaved_and_silent().await.0
+    }
+
+    /// Likewise, with the addresses of the nodes that may have more, and have not answered.
+    pub(crate) async fn unsaved_and_silent(&self) -> (HashSet<Ino>, Vec<String>) {
         let answers = self.ask_neighbours(Question::Unsaved, ANSWER_LIMIT).await;
+        let mut silent = self.site.view().living_nodes();
+        silent.retain(|node| *node != self.identity.node && !answers.contains_key(node));
+        let silent = self.site.nodes().into_iter().filter(|node| silent.contains(&node.member.id));
+        let silent = silent.map(|node| node.member.address).collect();
         let mut unsaved: HashSet<Ino> = answers.into_values().flatten().collect();
         if let Some(fs) = self.fs.get() {
             unsaved.extend(fs.unsaved().await);
         }
-        unsaved
+        (unsaved, silent)
     }
 
     /// The [unsaved](Self::unsaved) files, and those that are open for writing on any node though all their writes are saved.

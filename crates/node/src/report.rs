@@ -215,6 +215,9 @@ pub struct PathReport {
     /// Whether it is committed, with all that the caller could list beneath it, if that can be told.
     #[serde(with = "Added::<3905>")]
     pub all_committed: Option<bool>,
+    /// The nodes of this site that may have unsaved writes to it, and have not answered. JSON has it only if there are any.
+    #[serde(with = "Added::<4817>", skip_serializing_if = "Vec::is_empty")]
+    pub silent_nodes: Vec<String>,
     /// Who has it open for editing at the other sites within reach. JSON has it only while somebody does.
     // Skipping it would miscount the added fields of a record with several of these reports, and there is none.
     #[serde(with = "Added::<4802>", skip_serializing_if = "Vec::is_empty")]

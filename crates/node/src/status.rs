@@ -111,7 +111,7 @@ impl Node {
     }
 
     pub(crate) async fn path_report(&self, caller: &Caller, path: &[Name]) -> Result<PathReport, String> {
-        let (unsaved, rows) = (self.unsaved().await, self.fresh().await?);
+        let ((unsaved, silent_nodes), rows) = (self.unsaved_and_silent().await, self.fresh().await?);
         let report = || {
             let view = rows.tree();
             let ino = match caller.resolve(&view, path) {
@@ -123,7 +123,8 @@ impl Node {
             let (item, is_unsaved) = (view.stat(ino)?, unsaved.contains(&ino));
             let is_committed = !is_unsaved && rows.is_committed(ino)?;
             let beneath = self.beneath(caller, &rows, &unsaved, ino);
-            let is_complete = beneath.as_ref().map_or(!item.body.is_directory(), |it| it.complete);
+            let is_complete = silent_nodes.is_empty()
+                && beneath.as_ref().map_or(!item.body.is_directory(), |it| it.complete);
             let is_settled = is_committed && !rows.log().has_tentative_attrs(ino)?;
             let all_committed = all_committed(is_settled, beneath.as_ref().map(|it| it.total), is_complete);
             Ok::<_, PathError>(PathReport {
@@ -140,6 +141,7 @@ impl Node {
                 beneath,
                 all_committed,
                 open_elsewhere: self.open_elsewhere(&rows, ino),
+                silent_nodes,
             })
         };
         block_in_place(report).map_err(|error| format!("{}: {error}", spell(path)))

@@ -37,6 +37,7 @@ pub(crate) fn report(caller: &Caller, rows: &hawser_site::View, path: &[Name]) -
         beneath: None,
         all_committed: None,
         open_elsewhere: Vec::new(),
+        silent_nodes: Vec::new(),
     })
 }
 

@@ -3,14 +3,14 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use hawser_model::{Founding, Name, SiteId, Tenure};
+use hawser_model::{Founding, Name, NodeId, SiteId, Tenure};
 use hawser_store::Snapshot;
 use hawser_tree::storage::{Rows, Scan, Table, load};
 use hawser_tree::{CallError, Ino, Item};
 use parking_lot::Mutex;
 
 use crate::Position;
-use crate::order::Row;
+use crate::order::{Life, Row};
 
 /// Enough for the paths and files of the system calls that are under way.
 const KEPT_ITEMS: usize = 128;
@@ -121,6 +121,11 @@ impl View {
     /// Like [`hawser_replica::Log::is_committed`], and likewise.
     pub fn is_committed(&self, ino: Ino) -> Result<bool, CallError> {
         Ok(self.log().is_committed(ino)? && !self.may_give_way())
+    }
+
+    /// The nodes that may have files open: those that have neither stopped nor been given up.
+    pub fn living_nodes(&self) -> Vec<NodeId> {
+        Row::Life.all::<Life>(self).into_iter().map(|(node, _)| NodeId(node)).collect()
     }
 
     /// See [`crate::Site::trust_disks`].

@@ -63,7 +63,7 @@ impl Node {
         from: &[u8],
         is_included: bool,
     ) -> Result<Listing, String> {
-        let (unsaved, rows) = (self.unsaved().await, self.fresh().await?);
+        let ((unsaved, silent), rows) = (self.unsaved_and_silent().await, self.fresh().await?);
         let list = || {
             let view = rows.tree();
             let dir = Caller::ROOT.resolve(&view, path)?;
@@ -87,6 +87,7 @@ impl Node {
                 let is_committed = rows.is_committed(ino)? && !unsaved.contains(&ino);
                 let is_settled = is_committed && !rows.log().has_tentative_attrs(ino)?;
                 let beneath = unfinished.get(&name.to_string()).copied().filter(|_| kind == Kind::Directory);
+                let is_complete = silent.is_empty() && (names_all || kind != Kind::Directory);
                 Ok(Item {
                     key: encode(name.as_bytes()),
                     kind: kind_of(&item.body),
@@ -97,7 +98,7 @@ impl Node {
                     incoming: view.is_incoming(ino),
                     conflict: view.has_conflict(ino),
                     damaged: damaged.contains(&name),
-                    all_committed: all_committed(is_settled, beneath, names_all || kind != Kind::Directory),
+                    all_committed: all_committed(is_settled, beneath, is_complete),
                     beneath,
                     name: name.to_string(),
                 })
