@@ -27,7 +27,7 @@ use crate::{LONGEST_ROUND_TRIP, Stream, violation};
 /// Holds a more urgent message up for 33 ms at 2 Mbit/s.
 const TCP_FRAGMENT_BYTES: usize = 8 << 10;
 /// What a lane may have sent and not yet had read: several times what the longest, fastest link holds.
-const WINDOW_BYTES: usize = 16 << 20;
+pub(super) const WINDOW_BYTES: usize = 16 << 20;
 /// Signals that wait to be written. A ping that finds no room is not needed.
 const QUEUED_SIGNALS: usize = 8;
 

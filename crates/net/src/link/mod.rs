@@ -19,6 +19,7 @@ mod peer;
 mod pulse;
 mod quic;
 mod reach;
+mod reorder;
 mod stall;
 mod thrift;
 mod turns;

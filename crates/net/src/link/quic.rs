@@ -28,6 +28,7 @@ use socket2::SockRef;
 use super::LANES;
 use super::carry::Wire;
 use super::governor::{Governor, Timing};
+use super::reorder::InOrder;
 use super::stall::{Flow, StallWatch, Totals, Traffic};
 use crate::greeting::{self, Purpose, Refusal};
 use crate::violation;
@@ -136,7 +137,7 @@ impl Port {
         let peer = path.peer().ok_or_else(|| violation("it showed no certificate"))?;
         let mut streams = Vec::new();
         for _ in 0..LANES {
-            streams.push(path.connection.accept_bi().await?);
+            streams.push(in_order(path.connection.accept_bi().await?));
         }
         match greeting::purpose(&mut streams[LANES - 1].1).await? {
             Purpose::Link => Ok((peer.site, path.wire(streams))),
@@ -150,7 +151,7 @@ impl Path {
     pub(super) async fn open(self) -> io::Result<Wire> {
         let mut streams = Vec::new();
         for _ in 0..LANES {
-            streams.push(self.connection.open_bi().await?);
+            streams.push(in_order(self.connection.open_bi().await?));
         }
         // The other end learns of a stream when it, or a later one, is first written to.
         greeting::greet(&mut streams[LANES - 1].0, Purpose::Link).await?;
@@ -161,7 +162,7 @@ impl Path {
         Peer::named_by(self.connection.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?.first()?)
     }
 
-    fn wire(self, streams: Vec<(quinn::SendStream, quinn::RecvStream)>) -> Wire {
+    fn wire(self, streams: Vec<(quinn::SendStream, InOrder)>) -> Wire {
         let (peer, round_trip) = (self.peer(), self.round_trip());
         let mut wire = Wire { readers: Vec::new(), writers: Vec::new(), peer, round_trip, path: Some(self) };
         for (lane, (writer, reader)) in (0..).zip(streams) {
@@ -251,6 +252,10 @@ impl Drop for Path {
             wide.insert(host);
         }
     }
+}
+
+fn in_order((writer, reader): (quinn::SendStream, quinn::RecvStream)) -> (quinn::SendStream, InOrder) {
+    (writer, InOrder::new(reader))
 }
 
 fn transport(round_trip: Duration, datagram_bytes: u16) -> (Arc<TransportConfig>, Governor) {
