@@ -10,6 +10,9 @@ use crate::limits;
 /// A smaller picture gains less than its models take to learn.
 const LEAST_BYTES: usize = 4096;
 
+/// Lepton holds two bytes for each sample, and a thread may use about 100 MB.
+const MOST_SAMPLES: usize = 50_000_000;
+
 /// Pictures whose scans agree for so long probably have more in common, as with a document's thumbnail.
 pub const MARK_BYTES: usize = 1024;
 
@@ -26,15 +29,40 @@ fn features() -> EnabledFeatures {
 
 /// From the first scan to the end of the picture that `data` starts with. Editing its tags does not change that part.
 pub fn scans(data: &[u8], work: &mut u64) -> Option<Range<usize>> {
+    let (scans, frame) = layout(data, work)?;
+    // The work goes by the pixels, and a nearly blank picture has little to gain.
+    Some(scans).filter(|scans| scans.len() >= LEAST_BYTES.max(frame.pixels / 128))
+}
+
+#[derive(Default)]
+struct Frame<'a> {
+    pixels: usize,
+    /// From the count of colours on.
+    colours: &'a [u8],
+}
+
+impl Frame<'_> {
+    /// A colour may have fewer samples than there are pixels.
+    fn samples(&self) -> Option<usize> {
+        let (count, colours) = self.colours.split_first()?;
+        let shares = colours.as_chunks().0.iter().take((*count).into());
+        let shares = shares.map(|[_, factors, _]| usize::from(factors >> 4) * usize::from(factors & 15));
+        (self.pixels * shares.clone().sum::<usize>()).checked_div(shares.max()?)
+    }
+}
+
+fn layout<'a>(data: &'a [u8], work: &mut u64) -> Option<(Range<usize>, Frame<'a>)> {
     let data = &data[..data.len().min(limits::TEXT_BYTES)];
     let number = |at: usize| Some(usize::from(u16::from_be_bytes(*data.get(at..)?.first_chunk()?)));
-    let (mut at, mut first_scan, mut pixels) = (2, None, 0);
+    let (mut at, mut first_scan, mut frame) = (2, None, Frame::default());
     loop {
         *work += 16;
         let marker = number(at)?;
         match marker {
             0xffd9 => break,
-            0xffc0..=0xffc2 => pixels = number(at + 5)? * number(at + 7)?,
+            0xffc0..=0xffc2 => {
+                frame = Frame { pixels: number(at + 5)? * number(at + 7)?, colours: &data[at + 9..] }
+            }
             0xffc3..=0xfffe => {}
             _ => return None,
         }
@@ -47,11 +75,11 @@ pub fn scans(data: &[u8], work: &mut u64) -> Option<Range<usize>> {
             (at, *work) = (at + length, *work + length as u64);
         }
     }
-    // The work goes by the pixels, and a nearly blank picture has little to gain.
-    Some(first_scan?..at + 2).filter(|scans| scans.len() >= LEAST_BYTES.max(pixels / 128))
+    Some((first_scan?..at + 2, frame))
 }
 
 pub fn recode(picture: &[u8]) -> Option<Vec<u8>> {
+    layout(picture, &mut 0)?.1.samples().filter(|samples| *samples <= MOST_SAMPLES)?;
     let mut text = Cursor::new(Vec::new());
     encode_lepton(&mut Cursor::new(picture), &mut text, &features(), &SingleThreadPool::default()).ok()?;
     // A screenshot repeats itself, which zstd sees and Lepton does not.
