@@ -174,6 +174,7 @@ impl Node {
         }
         // Before the token is spent too, so that it is still good for the command that is advised.
         let is_foreign = site != ours.site();
+        let rebuild = rebuild || is_foreign && is_join_repeated(&self.site.view(), site, &address);
         if is_foreign && rebuild && self.wan.is_running(site).await != Some(false) {
             return Err(format!(
                 "site `{name}` is running, so it needs no rebuilding: join without --rebuild, at an address of its own"
@@ -253,6 +254,13 @@ impl Node {
             Err(refusal) => Err(format!("site `{name}` cannot join: {refusal}")),
         }
     }
+}
+
+/// Whether `site` was founded at `address`, and nothing has ever come from it. That join may have failed after its grant.
+fn is_join_repeated(rows: &hawser_site::View, site: hawser_model::SiteId, address: &str) -> bool {
+    hawser_replica::is_started(rows)
+        && rows.tree().member(site).is_some_and(|member| member.addresses == [address])
+        && rows.log().held().of_site(site).heads().next().is_none()
 }
 
 /// The nodes that one at `address` is to join. Empty only if the fleet has no such site.
