@@ -24,7 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (52)
+## Open, and not reached (44)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
@@ -34,8 +34,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
 - [glance-and-closed-flag-pass-for-reading](glance-and-closed-flag-pass-for-reading.md): A stale editor that first patches the header through another open saves with no copy
 - [handled-signal-does-not-end-append](handled-signal-does-not-end-append.md): While a site lacks its majority, only a signal that kills ends a waiting append
-- [large-photograph-takes-twice-the-memory](large-photograph-takes-twice-the-memory.md): Making the patch for one large picture can take 400 MB
-- [lossy-link-is-closed-for-too-many-gaps](lossy-link-is-closed-for-too-many-gaps.md): A fast link that loses a fifth of its packets is closed again and again
 - [mapping-undoes-time-that-was-set](mapping-undoes-time-that-was-set.md): A time that is set while a file is mapped for writing is lost
 - [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
 - [moving-forgotten-copy-moves-the-drawing](moving-forgotten-copy-moves-the-drawing.md): If a restored site renames a conflict copy that the fleet has forgotten, the original moves
@@ -45,7 +43,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [other-spelling-changes-working-directory](other-spelling-changes-working-directory.md): Where case is ignored, another user's spelling changes what `getcwd` says, and git then sees no changes
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
 - [pause-drops-exclusive-commits](pause-drops-exclusive-commits.md): A pause loses unsynced commits of a connection that never unlocks
-- [refused-seed-leaves-a-member-behind](refused-seed-leaves-a-member-behind.md): A join from a damaged seed is refused, but leaves a member that has no node
 - [renamed-copy-leaves-name-missing](renamed-copy-leaves-name-missing.md): If a conflict copy is renamed before the primary has the original's bytes, the original's name is missing until they land
 - [repeated-setfacl-undoes-another-sites-chmod](repeated-setfacl-undoes-another-sites-chmod.md): Repeating an earlier `setfacl` undoes another site's `chmod`, and opens the file
 - [replaced-backup-becomes-new-file](replaced-backup-becomes-new-file.md): Replacing a backup within 2 s of deleting and rewriting its document can make it a new file, with no history
@@ -71,11 +68,10 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [stopping-samba-publishes-half-a-save](stopping-samba-publishes-half-a-save.md): Stopping Samba sends half a save to every site
 - [temporary-files-make-restore-revive-old-deletes](temporary-files-make-restore-revive-old-deletes.md): `restore` of a folder in which temporary files came and went also brings back what was deleted long before
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
-- [tried-backup-takes-live-nodes-locks](tried-backup-takes-live-nodes-locks.md): A copy of a node's disk that is started beside the live site passes for that node, and takes its locks
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (741)
+## Fixed (749)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -322,6 +318,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [large-forks-stall-large-attributes](large-forks-stall-large-attributes.md): One user's copies of a file with large attributes stalled saves of other files with large attributes
 - [large-forks-stall-site](large-forks-stall-site.md): One user's copies of a file with large attributes stalled everybody's saves
 - [large-mapping-undoes-another-nodes-save](large-mapping-undoes-another-nodes-save.md): A large mapping undid what another node had saved in the same page
+- [large-photograph-takes-twice-the-memory](large-photograph-takes-twice-the-memory.md): Making the patch for one large picture can take 400 MB
 - [large-store-keeps-dead-blobs](large-store-keeps-dead-blobs.md): At 40 TB, a round of reclaiming would leave a fifth of the dead blobs
 - [last-contact-is-early-after-restart](last-contact-is-early-after-restart.md): The last contact was minutes early after a restart
 - [last-disk-first-succeeds-without-the-file](last-disk-first-succeeds-without-the-file.md): Disks applied as 3, 1, 2 ended in success without the file
@@ -354,6 +351,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [long-backlog-hides-backed-up-file](long-backlog-hides-backed-up-file.md): While hundreds of files are incoming, a site shows neither a file nor the backup that it has become
 - [long-first-turn-uses-up-the-wait](long-first-turn-uses-up-the-wait.md): After one long turn at a database, a program gave up during a second
 - [losing-rivals-word-takes-commit-back](losing-rivals-word-takes-commit-back.md): After rival takeovers and a handover, a committed version was tentative again
+- [lossy-link-is-closed-for-too-many-gaps](lossy-link-is-closed-for-too-many-gaps.md): A fast link that loses a fifth of its packets is closed again and again
 - [lost-lock-refuses-everybodys-saves](lost-lock-refuses-everybodys-saves.md): One program's lost lock failed everybody's saves of that file
 - [lost-new-file-leaves-no-record](lost-new-file-leaves-no-record.md): A new file that was lost with its site left no record
 - [lost-save-blocks-the-next-save](lost-save-blocks-the-next-save.md): A save that was lost with its disks kept the next one from leaving its site
@@ -527,6 +525,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [refused-mapping-fails-samba-reader](refused-mapping-fails-samba-reader.md): A refused save of a mapping made the file unreadable through Samba on other nodes
 - [refused-rewrite-corrupts-another-nodes-save](refused-rewrite-corrupts-another-nodes-save.md): A refused rewrite mixed another node's save with the old version
 - [refused-save-empties-file](refused-save-empties-file.md): A save that was refused for lack of room left an empty file at every site
+- [refused-seed-leaves-a-member-behind](refused-seed-leaves-a-member-behind.md): A join from a damaged seed is refused, but leaves a member that has no node
 - [refused-temporary-takes-vacated-name](refused-temporary-takes-vacated-name.md): On a full disk, half a temporary file took the name of a file that had just been removed
 - [refused-write-is-read-back](refused-write-is-read-back.md): A reader saw bytes that had been refused
 - [rehearsed-upgrade-takes-live-nodes-bucket](rehearsed-upgrade-takes-live-nodes-bucket.md): Rehearsing an upgrade on a snapshot deleted the live node's files
@@ -773,6 +772,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [three-jobs-overwriting-leave-copies](three-jobs-overwriting-leave-copies.md): Jobs that each overwrite a whole file leave conflict copies
 - [torn-journal-block-stops-lone-node](torn-journal-block-stops-lone-node.md): After a power cut a site's only node never starts again
 - [touch-joins-anothers-writes](touch-joins-anothers-writes.md): `touch` on a file that another program was writing returned before it was durable
+- [tried-backup-takes-live-nodes-locks](tried-backup-takes-live-nodes-locks.md): A copy of a node's disk that is started beside the live site passes for that node, and takes its locks
 - [truncation-on-own-node-reads-as-zeros](truncation-on-own-node-reads-as-zeros.md): A read during a truncation on the same node gave zeros
 - [twice-renamed-save-leaves-name-missing](twice-renamed-save-leaves-name-missing.md): After `rsync --delay-updates`, other sites had no file until the new bytes came
 - [two-cuts-leave-leader-without-uplink](two-cuts-leave-leader-without-uplink.md): A leader without an uplink kept the lead while its two neighbours were cut from each other

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_model::NodeId;
-use hawser_trust::Peer;
+use hawser_trust::{Identity, Peer};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::greeting::{self, Purpose};
 use crate::socket::{Connected, Dial};
-use crate::{Net, Shared, Stream, bulk, frame, relay, socket, violation, within};
+use crate::{Names, Net, Shared, Stream, bulk, frame, relay, socket, violation, within};
 
 /// The longest request or reply.
 pub const MAX_CALL_BYTES: usize = 64 << 20;
@@ -131,12 +131,7 @@ impl Net {
 
     /// Which node of this site is at `address`.
     pub async fn identify(&self, address: &str) -> io::Result<NodeId> {
-        let identify = |Connected { tcp, .. }| async {
-            let stream = greeting::secure(self.shared.identity.client.clone(), self.site(), tcp);
-            let peer = Peer::of(within(GREETING_LIMIT, stream).await?.get_ref().1);
-            peer.map(|peer| peer.node).ok_or_else(|| violation("its certificate names no node"))
-        };
-        self.shared.names.reach(address, NEARBY, identify).await
+        identify(&self.shared.identity, &self.shared.names, address).await
     }
 
     fn queue_for(&self, to: &NodeAddr, service: Service) -> mpsc::Sender<Request> {
@@ -188,6 +183,16 @@ async fn connection(
     while let Some((_, reply_to)) = requests.recv().await {
         let _ = reply_to.send(Err(CallError::Unreachable(error.to_string())));
     }
+}
+
+/// Which node of the site of `me` is at `address`.
+pub async fn identify(me: &Identity, names: &Names, address: &str) -> io::Result<NodeId> {
+    let identify = |Connected { tcp, .. }| async {
+        let stream = greeting::secure(me.client.clone(), me.me.site, tcp);
+        let peer = Peer::of(within(GREETING_LIMIT, stream).await?.get_ref().1);
+        peer.map(|peer| peer.node).ok_or_else(|| violation("its certificate names no node"))
+    };
+    names.reach(address, NEARBY, identify).await
 }
 
 /// Also returns the node that relays the connection, if it needs one.

@@ -30,7 +30,7 @@ use hawser_trust::Identity;
 use parking_lot::Mutex;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-pub use call::{CallError, MAX_CALL_BYTES, NodeAddr, Reply, Service};
+pub use call::{CallError, MAX_CALL_BYTES, NodeAddr, Reply, Service, identify};
 pub use delivery::Delivery;
 pub use join::{ask_any_to_join, ask_to_join};
 pub use link::{

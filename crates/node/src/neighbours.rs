@@ -30,6 +30,25 @@ pub(crate) struct Surroundings {
     pub(crate) sites: BTreeMap<SiteId, Vec<String>>,
 }
 
+/// Fails if this node already runs where it last did, since its neighbours would take the two for one.
+/// It must be called before the port is bound.
+pub(crate) async fn refuse_twin(
+    home: &Home,
+    identity: &Identity,
+    keys: &hawser_trust::Identity,
+) -> Result<(), Error> {
+    let is_alone =
+        home.surroundings().map_or(identity.neighbour_addresses.is_empty(), |known| known.nodes.is_empty());
+    let (address, names) = (&identity.addresses.advertise, hawser_net::Names::new(home.names()));
+    if is_alone || hawser_net::identify(keys, &names, address).await.ok() != Some(identity.node) {
+        return Ok(());
+    }
+    Err(Error::Refused(format!(
+        "this is a copy of the node that is running at {address}\nhint: to move that node, stop it first. To try out \
+         a backup, use a machine that cannot reach the site"
+    )))
+}
+
 /// Some other nodes of this site, to ask for the rest. A node that has never run waits until one answers.
 pub(crate) async fn find(home: &Home, identity: &mut Identity, net: &Net) -> Result<Vec<NodeAddr>, Error> {
     if let Some(founding) = identity.to_found {

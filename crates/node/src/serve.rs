@@ -84,6 +84,8 @@ pub(crate) type Starting = Arc<OnceLock<Arc<Node>>>;
 pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Result<(), Error> {
     let home = Arc::new(Home::open(&options.data)?);
     let mut identity = home.identity()?;
+    let keys = identity.credentials.identity(identity.node);
+    neighbours::refuse_twin(&home, &identity, &keys).await?;
     crate::format::claim(home.dir())?;
     if home.is_copy() {
         home.distrust_disk()?;
@@ -91,8 +93,7 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
     let listen = &options.addresses.as_ref().unwrap_or(&identity.addresses).listen.clone();
     let is_new = *listen != identity.addresses.listen || home.surroundings().is_none();
     let names = Names::new(home.names());
-    let net =
-        Net::bind_with(listen, identity.credentials.identity(identity.node), names.clone(), is_new).await;
+    let net = Net::bind_with(listen, keys, names.clone(), is_new).await;
     let net = net.map_err(|error| Error::Listen(listen.clone(), error))?;
     if let Some(addresses) = options.addresses.clone().filter(|new| *new != identity.addresses) {
         identity.addresses = addresses;
