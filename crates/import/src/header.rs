@@ -2,16 +2,24 @@
 
 use std::ffi::OsStr;
 use std::io;
+use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 
 use hawser_model::{ACCESS_ACL, Attrs, Body, Name, Special, Time};
-use tar::{Builder, EntryType, Header};
+use tar::{Builder, EntryType, GnuExtSparseHeader, GnuSparseHeader, Header};
 
 /// A tar stream is made of these, and ends with two that are all zeros.
 pub const TAR_BLOCK_BYTES: usize = 512;
 
 /// All that comes before the bytes of one thing. There is no header for a socket.
-pub fn tar_header(path: &[Name], body: &Body, mtime: Time, attrs: &Attrs) -> io::Result<Vec<u8>> {
+/// Of a file only the `stretches` follow, which must begin at whole blocks. The rest of it is zeros.
+pub fn tar_header(
+    path: &[Name],
+    body: &Body,
+    stretches: &[Range<u64>],
+    mtime: Time,
+    attrs: &Attrs,
+) -> io::Result<Vec<u8>> {
     let mut header = Header::new_gnu();
     header.set_entry_type(match body {
         Body::Directory => EntryType::Directory,
@@ -26,7 +34,10 @@ pub fn tar_header(path: &[Name], body: &Body, mtime: Time, attrs: &Attrs) -> io:
         header.set_device_major(rustix::fs::major(number.into()))?;
         header.set_device_minor(rustix::fs::minor(number.into()))?;
     }
-    header.set_size(body.bytes_apart().map_or(0, |content| content.size));
+    let size = body.bytes_apart().map_or(0, |content| content.size);
+    let stored = stretches.iter().map(|stretch| stretch.end - stretch.start).sum();
+    header.set_size(stored);
+    let rest_of_map = if stored < size { make_sparse(&mut header, stretches, size) } else { Vec::new() };
     header.set_mode(attrs.mode.into());
     header.set_uid(attrs.uid.into());
     header.set_gid(attrs.gid.into());
@@ -56,7 +67,31 @@ pub fn tar_header(path: &[Name], body: &Body, mtime: Time, attrs: &Attrs) -> io:
         (Builder::new(Vec::new()), Vec::from_iter(path.iter().map(Name::as_bytes)).join(&b'/'));
     builder.append(&extended, &records[..])?;
     builder.append_data(&mut header, OsStr::from_bytes(&path), io::empty())?;
-    Ok(std::mem::take(builder.get_mut()))
+    Ok([std::mem::take(builder.get_mut()), rest_of_map].concat())
+}
+
+/// Uses GNU's own format, and returns the blocks of the map that follow the header.
+fn make_sparse(header: &mut Header, stretches: &[Range<u64>], size: u64) -> Vec<u8> {
+    let mut map = stretches.iter().cloned().chain(std::iter::once(size..size)).peekable();
+    let mut fill = |slots: &mut [GnuSparseHeader]| {
+        for (slot, stretch) in slots.iter_mut().zip(&mut map) {
+            slot.set_offset(stretch.start);
+            slot.set_length(stretch.end - stretch.start);
+        }
+        map.peek().is_some()
+    };
+    header.set_entry_type(EntryType::GNUSparse);
+    let gnu = header.as_gnu_mut().expect("it was made as one");
+    let (mut has_more, mut blocks) = (fill(&mut gnu.sparse), Vec::new());
+    gnu.set_real_size(size);
+    gnu.set_is_extended(has_more);
+    while has_more {
+        let mut block = GnuExtSparseHeader::new();
+        has_more = fill(block.sparse_mut());
+        block.set_is_extended(has_more);
+        blocks.extend(block.as_bytes());
+    }
+    blocks
 }
 
 /// `LENGTH KEY=VALUE\n`, where the length counts its own digits. The tar library takes only keys that are text.

@@ -5,9 +5,10 @@
 
 use std::collections::HashSet;
 use std::io;
+use std::ops::Range;
 
 use hawser_import::{TAR_BLOCK_BYTES, tar_header};
-use hawser_model::{Body, Content, Name, Special};
+use hawser_model::{Body, Name, Special};
 use hawser_site::{Site, View};
 use hawser_tree::{Item, UNFINISHED_XATTR};
 use tokio::io::AsyncWriteExt;
@@ -75,21 +76,24 @@ impl Archive<'_> {
         }
         if body == Body::Special(Special::Socket) {
             return self.remark(path, "it is a socket, which no archive can hold", true).await;
-        } else if let Some(content) = body.bytes_apart()
-            && !is_readable(self.site, content).await
-        {
+        }
+        let Some(stretches) = stretches_of(self.site, &body).await else {
             self.damaged.push(path.to_vec());
             return Ok(());
-        } else if attrs.xattrs.contains_key(UNFINISHED_XATTR) {
+        };
+        if attrs.xattrs.contains_key(UNFINISHED_XATTR) {
             self.remark(path, "it was still growing, and may lack its end", false).await?;
         }
-        self.write(tar_header(path, &body, mtime, &attrs).map_err(text)?).await?;
+        self.write(tar_header(path, &body, &stretches, mtime, &attrs).map_err(text)?).await?;
         let Some(content) = body.bytes_apart() else { return Ok(()) };
         let mut offset = 0;
-        while offset < content.size {
-            let bytes = self.site.read(content, offset, READ_BYTES).await.map_err(text)?;
-            offset += bytes.len() as u64;
-            self.write(bytes.into()).await?;
+        for stretch in stretches {
+            offset = stretch.start;
+            while offset < stretch.end {
+                let bytes = self.site.read(content, offset, READ_BYTES).await.map_err(text)?;
+                offset += bytes.len() as u64;
+                self.write(bytes.into()).await?;
+            }
         }
         self.write(vec![0; (offset.next_multiple_of(TAR_BLOCK_BYTES as u64) - offset) as usize]).await
     }
@@ -107,12 +111,18 @@ impl Archive<'_> {
     }
 }
 
-/// Reads a file through. Once its header has been sent, it can no longer be left out.
-async fn is_readable(site: &Site, content: Content) -> bool {
-    let mut offset = 0;
-    while offset < content.size {
-        let Ok(bytes) = site.read(content, offset, READ_BYTES).await else { return false };
-        offset += bytes.len() as u64;
+/// Reads a file through, and says where it is not all zeros. `None` if it is damaged: once its header has been sent,
+/// it can no longer be left out.
+async fn stretches_of(site: &Site, body: &Body) -> Option<Vec<Range<u64>>> {
+    let (mut stretches, mut offset) = (Vec::<Range<u64>>::new(), 0);
+    while let Some(content) = body.bytes_apart().filter(|content| offset < content.size) {
+        let bytes = site.read(content, offset, READ_BYTES).await.ok()?;
+        let end = offset + bytes.len() as u64;
+        if bytes.iter().any(|byte| *byte != 0) {
+            let start = stretches.pop_if(|last| last.end == offset).map_or(offset, |last| last.start);
+            stretches.push(start..end);
+        }
+        offset = end;
     }
-    true
+    Some(stretches)
 }
