@@ -71,7 +71,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (749)
+## Fixed (754)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -94,9 +94,12 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [asynchronous-append-is-scrambled](asynchronous-append-is-scrambled.md): A long append through `io_uring` landed in the wrong order
 - [attributes-wedge-node](attributes-wedge-node.md): Extended attributes spent a full disk's reserve, and the node stopped
 - [background-step-publishes-half-its-jobs-output](background-step-publishes-half-its-jobs-output.md): A job's background step sent half of the job's output to other sites
+- [backup-drops-history-in-a-short-cut](backup-drops-history-in-a-short-cut.md): A short cut made a backup leave out history in silence
 - [backup-from-before-a-restore-splits-site](backup-from-before-a-restore-splits-site.md): A node's backup from before a restore kept its own tree
 - [backup-gives-half-a-rewrite-the-name](backup-gives-half-a-rewrite-the-name.md): A backup gave back half a rewrite in place of the saved file
 - [backup-leaves-out-damaged-history-in-silence](backup-leaves-out-damaged-history-in-silence.md): A backup left out a damaged deleted file without a word
+- [backup-leaves-out-history-fetched-since](backup-leaves-out-history-fetched-since.md): A backup left out history that the site had fetched since the last
+- [backup-leaves-out-missing-save-in-silence](backup-leaves-out-missing-save-in-silence.md): A backup dropped a save that its site had lost, and succeeded
 - [backup-of-edited-version-hides-file](backup-of-edited-version-hides-file.md): A file was out of sight when a later version became a backup, and was also saved over
 - [backup-of-running-node-commits-missing-bytes](backup-of-running-node-commits-missing-bytes.md): A backup that was copied from a running node called files committed that had no bytes
 - [backup-outside-tree-passes-for-reading](backup-outside-tree-passes-for-reading.md): An editor that first copies the file to a backup outside the tree, as LibreOffice does, saves over another site's version with no copy
@@ -511,6 +514,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [reading-database-copy-takes-originals-log](reading-database-copy-takes-originals-log.md): Reading a database's conflict copy takes the original's log
 - [reading-in-two-opens-passes-for-a-glance](reading-in-two-opens-passes-for-a-glance.md): A program that reloads a file in parts leaves a conflict copy
 - [readme-vessel-cannot-grow](readme-vessel-cannot-grow.md): A vessel that joined as the README says could not get a second node
+- [rebuild-is-silent-on-files-that-backup-lacks](rebuild-is-silent-on-files-that-backup-lacks.md): A rebuild said nothing of the files that its backup lacked
 - [recover-refuses-stuck-site](recover-refuses-stuck-site.md): `recover` refused a site that was stuck
 - [recover-without-the-bytes-holds-up-the-fleet](recover-without-the-bytes-holds-up-the-fleet.md): A site recovered without a save's bytes held up the fleet
 - [recovered-heir-takes-office-without-the-bytes](recovered-heir-takes-office-without-the-bytes.md): A recovered site became the primary without the bytes of committed files
@@ -725,6 +729,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [slow-stale-editor-leaves-no-copy](slow-stale-editor-leaves-no-copy.md): A stale editor that is slow between its renames leaves the unseen version only in its backup
 - [slow-sweep-refuses-save](slow-sweep-refuses-save.md): A full disk refused a save while room was on its way back
 - [smb-big-directory](smb-big-directory.md): A folder of 100,000 files cannot be listed through Samba
+- [sparse-file-stops-rescue](sparse-file-stops-rescue.md): A sparse file filled the disk that a rescue wrote to
 - [sqlite-gives-up-on-the-index-too-soon](sqlite-gives-up-on-the-index-too-soon.md): SQLite gave up on a database that another node had open for over ten seconds
 - [sqlite-journal-reader-undoes-commits](sqlite-journal-reader-undoes-commits.md): A `SELECT` at another site rolled a committed transaction back
 - [sqlite-retries-outlast-their-timeout](sqlite-retries-outlast-their-timeout.md): On a busy machine an SQLite statement with a timeout of 1 s waited for over 10 s

@@ -19,7 +19,7 @@ use rustix::io::Errno;
 
 use crate::blobs::{Part, Visitor};
 use crate::directory::{LOST_AND_FOUND, partial_name, rename};
-use crate::read::{catching, despite_damage};
+use crate::read::{SAVE_WAS_LOST, WAS_UNREADABLE, catching, despite_damage};
 use crate::{Backup, Error, Result, Watcher, at, spell};
 
 const NAMES_AT_ONCE: usize = 1024;
@@ -29,6 +29,9 @@ impl Backup<'_> {
     /// Returns how many things that made. The watcher hears of those that are left out, or not exactly as they were.
     pub fn extract(&self, only: &[Name], to: &Path, watcher: &mut dyn Watcher) -> Result<u64> {
         let view = catching(|| Ok(View::new(&self.rows)))?;
+        for (_, path) in catching(|| Ok(view.own_lost_saves()))?.iter().filter(|it| it.1.starts_with(only)) {
+            watcher.complain(&spell(path), SAVE_WAS_LOST);
+        }
         let (root, way) = catching(|| {
             let absent = |_| Error::Refused(format!("this backup has no {}", spell(only)));
             let listed = |name, it: &Item| Listed { name, ino: it.ino, kind: it.body.kind() };
@@ -173,8 +176,7 @@ impl Extraction<'_> {
             }
             Body::File(content) => {
                 let Some(part) = self.part_of(&item, *content)? else {
-                    self.watcher
-                        .complain(&spell(&self.path), "the site could not read it when the backup was made");
+                    self.watcher.complain(&spell(&self.path), WAS_UNREADABLE);
                     return Ok(());
                 };
                 self.write(&path, &shown, part)?;

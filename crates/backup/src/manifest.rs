@@ -26,6 +26,9 @@ pub(crate) struct Tally {
     pub bytes: u64,
     /// Files that the site showed, and could not read.
     pub lacking: u64,
+    /// The site did not have every old version. It may fetch them with no change to its tree.
+    #[serde(with = "hawser_model::Added::<6240>")]
+    pub has_gaps_in_history: bool,
 }
 
 /// What one backup is.
@@ -47,7 +50,7 @@ pub struct Summary {
 
 impl Manifest {
     pub fn summary(&self, number: u64) -> Summary {
-        let Tally { items, bytes, lacking } = self.tally;
+        let Tally { items, bytes, lacking, .. } = self.tally;
         Summary { number, made: self.made, site: self.opening.site.clone(), items, bytes, lacking }
     }
 }

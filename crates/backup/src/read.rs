@@ -14,10 +14,13 @@ use crate::blobs::{Catalogue, Part, Visitor};
 use crate::manifest::Manifest;
 use crate::packs::{Inventory, Spot};
 use crate::pages::Pages;
-use crate::{Error, Result, Summary, Vault, Watcher, at};
+use crate::{Error, Result, Summary, Vault, Watcher, at, spell};
 
 /// Beyond this a check forgets what it has read, which costs only time.
 const MOST_CHECKED: usize = 1 << 22;
+
+pub(crate) const SAVE_WAS_LOST: &str = "the site has lost its newest save, which an earlier backup may have";
+pub(crate) const WAS_UNREADABLE: &str = "the site could not read it when the backup was made";
 
 /// A site as it was at one moment.
 pub struct Backup<'a> {
@@ -80,7 +83,24 @@ impl Backup<'_> {
         let store =
             hawser_content::Store::open(content_dir, Default::default()).map_err(in_store(content_dir))?;
         self.walk_all(&mut Planter(&store, content_dir), watcher)?;
-        store.sync().map_err(in_store(content_dir))
+        store.sync().map_err(in_store(content_dir))?;
+        if self.manifest.tally.lacking == 0 {
+            return Ok(());
+        }
+        let view = View::new(rows.snapshot());
+        // Damage to the catalogue has been told of already.
+        let lacks = |object, content| {
+            self.catalogue.of(object).is_ok_and(|parts| parts.iter().all(|part| part.content != content))
+        };
+        for holding in view.holdings(None) {
+            for (content, _) in holding.shown().filter(|(content, _)| lacks(holding.object, *content)) {
+                watcher.complain(&view.label_of(holding.object, content), WAS_UNREADABLE);
+            }
+        }
+        for (_, path) in view.own_lost_saves().iter().filter(|(it, _)| lacks(it.seen.object, it.content)) {
+            watcher.complain(&spell(path), SAVE_WAS_LOST);
+        }
+        Ok(())
     }
 
     fn walk_all(&self, visitor: &mut impl Visitor, watcher: &mut dyn Watcher) -> Result<()> {

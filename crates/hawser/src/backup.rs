@@ -203,9 +203,11 @@ fn list(vault: &Vault, json: bool) -> Result<()> {
     Ok(failure?)
 }
 
-fn describe(Summary { number, made, site, items, bytes, .. }: &Summary) -> String {
+fn describe(Summary { number, made, site, items, bytes, lacking }: &Summary) -> String {
+    let without =
+        if *lacking == 0 { String::new() } else { format!(", but without {}", count(*lacking, "file")) };
     format!(
-        "backup {number} of {site}, as of {}, with {} and {}",
+        "backup {number} of {site}, as of {}, with {} and {}{without}",
         print::time(&made.to_string()),
         count(*items, "item"),
         size(*bytes)

@@ -13,8 +13,8 @@ use crate::blobs::{Catalogue, Part, Shelved};
 use crate::manifest::Tally;
 use crate::packs::{Packer, Spot};
 use crate::pages::Binder;
-use crate::read::Checker;
-use crate::{MAX_BLOBS_ASKED, Result, Source, Supply, Watcher};
+use crate::read::{Checker, SAVE_WAS_LOST};
+use crate::{MAX_BLOBS_ASKED, Result, Source, Supply, Watcher, spell};
 
 /// Small files are asked for together, from so many objects, or up to one that is large.
 const OBJECTS_AT_ONCE: usize = 256;
@@ -56,11 +56,17 @@ impl<'a, 'scope, 'env> Copier<'a, 'scope, 'env> {
     pub fn copy_all(mut self, view: &View) -> Result<(Spot, Tally)> {
         let mut tally = Tally { items: view.totals().items - 1, ..Tally::default() };
         let (mut catalogue, mut next_note) = (Binder::sharing(self.earlier.catalogue()), PACKS_PER_NOTE);
+        let mut lost = HashMap::<_, Vec<_>>::new();
+        for (want, path) in view.own_lost_saves() {
+            lost.entry(want.seen.object).or_default().push(want.content);
+            self.note_lack(&mut tally, &spell(&path), SAVE_WAS_LOST);
+        }
         let mut holdings = view.holdings(None).peekable();
         while holdings.peek().is_some() {
             let (mut entries, mut new) = (Vec::new(), Vec::new());
             for holding in holdings.by_ref().take(OBJECTS_AT_ONCE) {
-                let (entry, known) = (self.look_up(holding)?, new.len());
+                let lost = lost.get(&holding.object).map_or(&[][..], Vec::as_slice);
+                let (entry, known) = (self.look_up(holding, lost)?, new.len());
                 new.extend(entry.1.iter().filter(|(_, spot)| spot.is_none()).map(|(content, _)| *content));
                 entries.push(entry);
                 if new[known..].iter().any(|content| content.size > LARGE_BYTES) {
@@ -75,11 +81,13 @@ impl<'a, 'scope, 'env> Copier<'a, 'scope, 'env> {
                         parts.push(Part { content, spot });
                         tally.bytes = tally.bytes.saturating_add(content.size);
                     } else if self.spoilt.contains(&content) || view.path_of(object, content).is_some() {
-                        tally.lacking += 1;
-                        if self.complains {
-                            self.watcher
-                                .complain(&view.label_of(object, content), "no node of the site can read it");
-                        }
+                        self.note_lack(
+                            &mut tally,
+                            &view.label_of(object, content),
+                            "no node of the site can read it",
+                        );
+                    } else {
+                        tally.has_gaps_in_history = true;
                     }
                 }
                 if !parts.is_empty() {
@@ -95,11 +103,21 @@ impl<'a, 'scope, 'env> Copier<'a, 'scope, 'env> {
         Ok((catalogue.bind(self.packer)?, tally))
     }
 
-    fn look_up(&mut self, Holding { object, needs, past, .. }: Holding) -> Result<Entry> {
+    fn note_lack(&mut self, tally: &mut Tally, what: &str, why: &str) {
+        tally.lacking += 1;
+        if self.complains {
+            self.watcher.complain(what, why);
+        }
+    }
+
+    /// The site has `lost` some saves of the object. They are kept if an earlier backup has them.
+    fn look_up(&mut self, Holding { object, needs, past, .. }: Holding, lost: &[Content]) -> Result<Entry> {
         let here = needs.iter().filter(|(_, need)| *need != Need::Wanted).map(|(content, _)| *content);
-        let wanted = BTreeSet::from_iter(here.chain(past.iter().map(|past| past.content)));
-        let before = if wanted.is_empty() { Vec::new() } else { self.earlier.parts_of(object)? };
+        let mut wanted = BTreeSet::from_iter(here.chain(past.iter().map(|past| past.content)));
+        let before =
+            if wanted.is_empty() && lost.is_empty() { Vec::new() } else { self.earlier.parts_of(object)? };
         let spots: HashMap<_, _> = before.iter().map(|part| (part.content, part.spot)).collect();
+        wanted.extend(lost.iter().filter(|content| spots.contains_key(content)));
         let mut contents = Vec::new();
         for content in wanted {
             let spot = match spots.get(&content) {

@@ -99,7 +99,9 @@ impl<'a> Earlier<'a> {
 
     /// The last backup, if it would do for a tree that has not changed.
     pub fn whole(&self) -> Option<&Manifest> {
-        self.last.as_ref().filter(|last| !self.is_suspect && last.tally.lacking == 0)
+        self.last
+            .as_ref()
+            .filter(|last| !self.is_suspect && last.tally.lacking == 0 && !last.tally.has_gaps_in_history)
     }
 
     pub fn rows(&self) -> Option<&Pages<'a>> {

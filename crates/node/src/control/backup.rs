@@ -27,6 +27,9 @@ use crate::serve::{Node, Starting};
 /// The store cannot free what a backup's moment still shows, so a caller that holds one may be silent only this long.
 const SILENCE_LIMIT: Duration = Duration::from_secs(900);
 
+/// How long a backup waits to hear whether the neighbours have what this node lacks.
+const NEIGHBOURS_LIMIT: Duration = Duration::from_secs(60);
+
 #[derive(Serialize, Deserialize)]
 enum BackupQuestion {
     Begin(Option<Mark>),
@@ -116,7 +119,11 @@ impl Node {
             }
             Ok(())
         })?;
-        supply.blobs.extend(self.site.borrow(&lacking).await);
+        let borrowed = tokio::time::timeout(NEIGHBOURS_LIMIT, self.site.borrow_surely(&lacking)).await;
+        supply.blobs.extend(
+            borrowed
+                .map_err(|_| "the site's other nodes do not answer\nhint: run this again once they do")?,
+        );
         Ok(supply)
     }
 }

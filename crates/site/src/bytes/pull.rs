@@ -290,6 +290,25 @@ impl Site {
         found
     }
 
+    /// Likewise, but all that are up have said that they lack the rest. It waits until they have.
+    pub async fn borrow_surely(&self, ids: &[BlobId]) -> Vec<Blob> {
+        let (mut wanted, mut found) = (ids.to_vec(), self.borrow(ids).await);
+        loop {
+            wanted.retain(|id| found.iter().all(|blob| blob.id != *id));
+            if wanted.is_empty() {
+                return found;
+            }
+            let Some(replies) = self.ask_all::<Vec<Blob>>(&Give::Blobs(wanted.clone())).await else {
+                sleep(PATIENCE).await;
+                continue;
+            };
+            match replies.into_iter().find(|blobs| blobs.iter().any(|blob| wanted.contains(&blob.id))) {
+                Some(blobs) => found.extend(blobs),
+                None => return found,
+            }
+        }
+    }
+
     pub(super) async fn read_from_neighbours(
         &self,
         content: Content,

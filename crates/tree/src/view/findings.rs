@@ -9,7 +9,7 @@ use hawser_rules::{Ascent, Note, NoteKind, Stamp};
 use super::{ConflictKind, Directory, Thing, View};
 use crate::shown::face::Face;
 use crate::storage::{Key, Table};
-use crate::{At, Ino};
+use crate::{At, Ino, Want};
 
 /// A conflict, without the paths that would take most of the time to find.
 pub(super) struct Finding {
@@ -86,6 +86,16 @@ impl View<'_> {
     pub(crate) fn missing_at(&self, at: &At, site: SiteId) -> Vec<Seen> {
         let records = self.missing_records().into_iter();
         records.filter(|it| it.at == *at && it.by.site == site).filter_map(|it| it.missing).collect()
+    }
+
+    /// This site's own saves whose bytes it has lost before the primary had them, with the paths of their records.
+    pub fn own_lost_saves(&self) -> Vec<(Want, Vec<Name>)> {
+        let lost = self.sought(None).filter(|want| want.author == self.site() && !want.stored);
+        lost.filter_map(|want| {
+            let At { dir, name } = self.nearest_shown(want.place.clone())?;
+            Some((want, [self.path(dir)?, vec![name]].concat()))
+        })
+        .collect()
     }
 
     /// `place`, or that of the outermost directory above it which has been removed.
