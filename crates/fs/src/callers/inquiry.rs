@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::callers::cached_size::cached_size;
+use crate::callers::connections::{Socket, connection};
 use crate::callers::outputs::{has_mapped, outputs};
 use crate::callers::process::{
     family_has_open, has_open, is_closing, is_output_or_mapped, is_reading_link, is_shell_or_flock,
@@ -28,6 +29,7 @@ pub(crate) enum Inquiry {
     FamilyHasOpen { pid: u32, device: Device, inode: u64 },
     IsOutputOrMapped { device: Device, inode: u64, could_be_mapped: bool },
     IsClosing { thread: u32 },
+    Connection { pid: u32, known: Option<Socket> },
     IsReadingLink { thread: u32 },
     OpenAs { pid: u32, device: Device, path: Vec<u8> },
     IsShellOrFlock { thread: u32 },
@@ -53,6 +55,7 @@ impl Inquiry {
             Self::MayCreate { thread } => codec::encode(&may_create(thread)),
             Self::Outputs { pid, thread, device } => codec::encode(&outputs(pid, thread, device)),
             Self::HasMapped { pid, device, inode } => codec::encode(&has_mapped(pid, device, inode)),
+            Self::Connection { pid, known } => codec::encode(&connection(pid, known)),
             Self::IsClosing { thread } => codec::encode(&is_closing(thread)),
             Self::IsReadingLink { thread } => codec::encode(&is_reading_link(thread)),
             Self::OpenAs { pid, device, path } => codec::encode(&open_as(pid, device, &path)),

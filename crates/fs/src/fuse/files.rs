@@ -129,8 +129,11 @@ impl Adapter {
         if fh == BLIND_HANDLE || self.gate.has_thread(req.pid()) {
             return self.calls.answer_now(|| reply.ok());
         }
-        let (fs, thread) = (self.fs.clone(), req.pid());
-        let work = async move { fs.close_by(Some(thread), HandleId(fh.0), owner.0).await };
+        let (fs, caller) = (self.fs.clone(), caller(req));
+        let work = async move {
+            fs.break_off_if_client_has_left(caller, HandleId(fh.0)).await;
+            fs.close_by(Some(caller.thread), HandleId(fh.0), owner.0).await
+        };
         self.run(req, Irrevocable, work, reply, done)
     }
 

@@ -2,6 +2,7 @@
 //!
 //! One `smbd` process acts for one client machine: for all of its programs, and in its own idiom.
 
+mod departures;
 pub(crate) mod long_names;
 pub(crate) mod stand_ins;
 pub(crate) mod streams;
@@ -12,6 +13,7 @@ use std::time::Instant;
 use hawser_model::{Kind, Name, NameRules};
 use hawser_tree::{At, CallError, Ino};
 
+use crate::callers::connections::Socket;
 use crate::callers::inquiry::Inquiry;
 use crate::callers::process::{Process, is_over};
 use crate::editors::{Address, Moved};
@@ -41,16 +43,24 @@ pub(crate) struct Documents {
     examined: Recent<(Process, Ino), Instant>,
     /// All that may have anything open.
     clients: HashSet<Process>,
+    /// The connection that each was first seen to have.
+    connections: HashMap<Process, Option<Socket>>,
 }
 
 impl Documents {
     pub fn new() -> Self {
-        Self { open: HashMap::new(), examined: Recent::new(EXAMINED_FILES), clients: HashSet::new() }
+        Self {
+            open: HashMap::new(),
+            examined: Recent::new(EXAMINED_FILES),
+            clients: HashSet::new(),
+            connections: HashMap::new(),
+        }
     }
 
     fn note_client(&mut self, client: Process) {
         if self.clients.insert(client) {
             self.clients.retain(|client| client.may_be_running());
+            self.connections.retain(|client, _| self.clients.contains(client));
         }
     }
 
@@ -115,6 +125,7 @@ impl FileSystem {
         let process = (xattr == DOS_ATTRIBUTES_XATTR).then(|| self.0.threads.process_of(caller.thread));
         if let Some(client) = process.flatten().filter(|it| it.is_samba()) {
             self.0.documents.lock().note_client(client);
+            self.note_connection(client).await;
             self.announce_if_samba(Use::SambaRead).await;
         }
     }
