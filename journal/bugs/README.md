@@ -24,7 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (43)
+## Open, and not reached (42)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
@@ -57,7 +57,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
 - [samba-does-not-find-other-unicode-form](samba-does-not-find-other-unicode-form.md): A search through Samba misses a name in another Unicode form
 - [samba-never-answers-refused-flush](samba-never-answers-refused-flush.md): Samba never answers a flush that has failed
-- [samba-rename-moves-another-file](samba-rename-moves-another-file.md): A rename through Samba moves another file
 - [save-under-other-spelling-undoes-move](save-under-other-spelling-undoes-move.md): A save under another spelling undoes another site's move
 - [scratch-drawings-raise-destruction](scratch-drawings-raise-destruction.md): Hundreds of short-lived scratch drawings raise a false `destruction` alarm
 - [second-git-gc-takes-vessels-own-commits](second-git-gc-takes-vessels-own-commits.md): After a second `git gc` ashore, a vessel's repository has no commits until the second pack has arrived
@@ -70,7 +69,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (755)
+## Fixed (756)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -673,6 +672,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [samba-preview-defeats-attribute-handle](samba-preview-defeats-attribute-handle.md): After a preview, a pending delete behind a handle for attributes removed the newer version
 - [samba-reconnect-forgets-stale-editor](samba-reconnect-forgets-stale-editor.md): An editor behind Samba replaced a version that it never saw, if its connection had ended meanwhile
 - [samba-rename-forgets-open-file](samba-rename-forgets-open-file.md): A rename through Samba made the node forget that a client had the file open
+- [samba-rename-moves-another-file](samba-rename-moves-another-file.md): A rename through Samba moves another file
 - [samba-save-is-refused-only-at-close](samba-save-is-refused-only-at-close.md): If a site's other nodes were full, Samba refused a save only at its close, which Windows programs never hear of
 - [samba-second-open-hides-conflict](samba-second-open-hides-conflict.md): Through Samba, a second open hid that the client had not seen a version
 - [samba-stream-saved-through-old-handle-is-dropped](samba-stream-saved-through-old-handle-is-dropped.md): A stream that is saved after a new version has arrived is dropped

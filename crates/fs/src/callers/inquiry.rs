@@ -11,7 +11,7 @@ use crate::callers::connections::{Socket, connection};
 use crate::callers::outputs::{has_mapped, outputs};
 use crate::callers::process::{
     family_has_open, has_open, is_closing, is_output_or_mapped, is_reading_link, is_shell_or_flock,
-    mapped_for_writing, may_create, open_as,
+    mapped_for_writing, may_create, open_inodes,
 };
 use crate::file_system::Shared;
 use crate::gate::Device;
@@ -31,7 +31,7 @@ pub(crate) enum Inquiry {
     IsClosing { thread: u32 },
     Connection { pid: u32, known: Option<Socket> },
     IsReadingLink { thread: u32 },
-    OpenAs { pid: u32, device: Device, path: Vec<u8> },
+    OpenInodes { pid: u32, device: Device },
     IsShellOrFlock { thread: u32 },
     MayCreate { thread: u32 },
     Outputs { pid: u32, thread: u32, device: Device },
@@ -58,7 +58,7 @@ impl Inquiry {
             Self::Connection { pid, known } => codec::encode(&connection(pid, known)),
             Self::IsClosing { thread } => codec::encode(&is_closing(thread)),
             Self::IsReadingLink { thread } => codec::encode(&is_reading_link(thread)),
-            Self::OpenAs { pid, device, path } => codec::encode(&open_as(pid, device, &path)),
+            Self::OpenInodes { pid, device } => codec::encode(&open_inodes(pid, device)),
         }
     }
 }

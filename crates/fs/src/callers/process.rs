@@ -180,15 +180,13 @@ pub(crate) fn has_open(pid: u32, device: (u32, u32), inode: u64) -> Option<bool>
     leads.find(|leads| *leads != Some(false)).unwrap_or(Some(false))
 }
 
-/// The inodes on `device` that a process has open by `path`, even if they have lost that name since.
-pub(crate) fn open_as(pid: u32, device: (u32, u32), path: &[u8]) -> Option<Vec<u64>> {
-    let inode = |descriptor: std::fs::DirEntry| {
-        let link = std::fs::read_link(descriptor.path()).ok()?.into_os_string().into_encoded_bytes();
-        link.strip_prefix(path).filter(|rest| matches!(*rest, b"" | b" (deleted)"))?;
-        let file = statx(CWD, descriptor.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
-        ((file.stx_dev_major, file.stx_dev_minor) == device).then_some(file.stx_ino)
-    };
-    Some(std::fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten().filter_map(inode).collect())
+/// The inodes on `device` for which a process has a descriptor, unless it is hidden.
+pub(crate) fn open_inodes(pid: u32, device: (u32, u32)) -> Option<Vec<u64>> {
+    let mut inodes = Vec::new();
+    for descriptor in std::fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten() {
+        inodes.extend(inode_behind(descriptor.path(), device)?);
+    }
+    Some(inodes)
 }
 
 /// Whether any process that is not hidden has that inode on `device` as its standard output or error, or mapped for writing.
@@ -203,10 +201,14 @@ pub(crate) fn is_output_or_mapped(device: (u32, u32), inode: u64, could_be_mappe
 }
 
 fn leads_to(descriptor: impl AsRef<Path>, device: (u32, u32), inode: u64) -> Option<bool> {
+    inode_behind(descriptor, device).map(|found| found == Some(inode))
+}
+
+fn inode_behind(descriptor: impl AsRef<Path>, device: (u32, u32)) -> Option<Option<u64>> {
     // With these flags the kernel asks no file system, and so not this one.
     match statx(CWD, descriptor.as_ref(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO) {
-        Ok(file) => Some(((file.stx_dev_major, file.stx_dev_minor), file.stx_ino) == (device, inode)),
-        Err(error) => (error != Errno::ACCESS).then_some(false),
+        Ok(file) => Some(((file.stx_dev_major, file.stx_dev_minor) == device).then_some(file.stx_ino)),
+        Err(error) => (error != Errno::ACCESS).then_some(None),
     }
 }
 

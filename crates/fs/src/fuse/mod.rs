@@ -15,7 +15,7 @@ pub(crate) mod locate;
 mod locks;
 mod moves;
 mod names;
-mod node_ids;
+pub(crate) mod node_ids;
 mod notices;
 mod replies;
 mod short_reads;

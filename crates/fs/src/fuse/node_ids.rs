@@ -41,7 +41,7 @@ const LOOKUPS_PER_TRY: usize = 4;
 pub(super) const HIDDEN_THREAD: u32 = 0;
 
 /// The inode that the kernel means.
-pub(super) fn ino(id: INodeNo) -> Ino {
+pub(crate) fn ino(id: INodeNo) -> Ino {
     Ino(id.0 & ((1 << INO_BITS) - 1))
 }
 

@@ -280,6 +280,7 @@ impl FileSystem {
         found: Option<Found>,
     ) -> Result<()> {
         let at = self.at(caller, dir, name)?;
+        self.check_sambas_path(caller, &at).await?;
         self.admit_rewrite_at(caller, &at).await?;
         self.call_checked(caller.into(), Call::RemoveDir(at), found)
             .await?
@@ -308,6 +309,7 @@ impl FileSystem {
         found: Option<Found>,
     ) -> Result<()> {
         let (from, to) = (self.at(caller, from.0, from.1)?, self.at(caller, to.0, to.1)?);
+        self.check_sambas_path(caller, &from).await?;
         let _claims =
             [self.claim_for_removal(caller, &from).await?, self.claim_for_removal(caller, &to).await?];
         if crate::samba::long_names::would_strand(&from.name, &to.name) && self.is_samba(caller) {

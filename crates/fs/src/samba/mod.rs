@@ -4,6 +4,7 @@
 
 mod departures;
 pub(crate) mod long_names;
+mod old_paths;
 pub(crate) mod stand_ins;
 pub(crate) mod streams;
 
@@ -11,7 +12,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Instant;
 
 use hawser_model::{Kind, Name, NameRules};
-use hawser_tree::{At, CallError, Ino};
+use hawser_tree::{CallError, Ino};
 
 use crate::callers::connections::Socket;
 use crate::callers::inquiry::Inquiry;
@@ -20,7 +21,6 @@ use crate::editors::{Address, Moved};
 use crate::error::Cause;
 use crate::locks::claims::Use;
 use crate::names::respelling::spelling;
-use crate::open::closing::DESCRIPTORS_KNOWN_WITHIN;
 use crate::open::handles::Handle;
 use crate::recent::Recent;
 use crate::samba::stand_ins::{with_stand_ins, without_stand_ins};
@@ -41,6 +41,8 @@ pub(crate) struct Documents {
     open: HashMap<Process, HashMap<HandleId, ([Address; 2], Ino)>>,
     /// When it last asked for each file's attributes.
     examined: Recent<(Process, Ino), Instant>,
+    /// The later version that it has renamed through its handle on each file.
+    successors: Recent<(Process, Ino), Ino>,
     /// All that may have anything open.
     clients: HashSet<Process>,
     /// The connection that each was first seen to have.
@@ -52,6 +54,7 @@ impl Documents {
         Self {
             open: HashMap::new(),
             examined: Recent::new(EXAMINED_FILES),
+            successors: Recent::new(EXAMINED_FILES),
             clients: HashSet::new(),
             connections: HashMap::new(),
         }
@@ -100,7 +103,11 @@ pub(crate) fn is_among(name: Address, names: &[Address]) -> bool {
 
 impl FileSystem {
     pub(crate) fn is_samba(&self, caller: Caller) -> bool {
-        self.0.threads.process_of(caller.thread).is_some_and(Process::is_samba)
+        self.samba_client(caller).is_some()
+    }
+
+    fn samba_client(&self, caller: Caller) -> Option<Process> {
+        self.0.threads.process_of(caller.thread).filter(|it| it.is_samba())
     }
 
     /// Samba looks a name up, asks about what it has found, and takes a link count of 0 to mean that there is no such name.
@@ -115,7 +122,10 @@ impl FileSystem {
         let process = (may_matter && metadata.kind != Kind::Directory)
             .then(|| self.0.threads.process_of(caller.thread));
         let Some(client) = process.flatten().filter(|it| it.is_samba()) else { return metadata };
-        self.0.documents.lock().examined.insert((client, metadata.ino), Instant::now());
+        // Its other threads read and write, in any file and at any moment.
+        if caller.thread == client.pid() {
+            self.0.documents.lock().examined.insert((client, metadata.ino), Instant::now());
+        }
         Metadata { linked: metadata.linked || is_replaced(), ..metadata }
     }
 
@@ -153,23 +163,6 @@ impl FileSystem {
         self.0.documents.lock().other_versions(document, handle.file.ino).is_empty()
     }
 
-    /// Whether an unlink is meant for an earlier version. Windows deletes a file only at its last close, and Samba
-    /// does that by name, though another version may have taken the name since. Just before, it examines the handle that it is closing.
-    pub(crate) async fn deletes_earlier_version(&self, caller: Caller, at: &At) -> bool {
-        let Some(client) = self.0.threads.process_of(caller.thread).filter(|it| it.is_samba()) else {
-            return false;
-        };
-        let by_path = self.open_by_path(client, at).await.unwrap_or_default();
-        let rows = self.0.site.fresh().await;
-        let view = rows.tree();
-        let Ok(present) = view.lookup(at.dir, &at.name) else { return false };
-        let name = self.address_in(&rows, caller, at);
-        let mut open = self.0.documents.lock().other_versions((client, name), present.ino);
-        open.extend(by_path.iter().filter(|ino| **ino != present.ino));
-        let examined = |ino: &Ino| self.0.documents.lock().examined.get(&(client, *ino)).copied();
-        open.iter().any(|ino| examined(ino) >= examined(&present.ino))
-    }
-
     /// The clients that have any descriptor of `file`, according to the kernel. The node is not told of the
     /// `O_PATH` descriptor that Samba has for a stream, or for a handle that is only for deleting.
     pub(crate) async fn clients_with_open(&self, file: Ino) -> Vec<Process> {
@@ -183,17 +176,5 @@ impl FileSystem {
             clients
         })
         .await
-    }
-
-    /// The files that `client` has open by that name, according to the kernel. A handle that is only for attributes
-    /// is an `O_PATH` descriptor, of which the node is not told.
-    async fn open_by_path(&self, client: Process, at: &At) -> Option<Vec<Ino>> {
-        let above = self.0.site.view().tree().path(at.dir)?;
-        let mut path = self.0.links.lock().mountpoint.clone()?.into_os_string().into_encoded_bytes();
-        path.extend(above.iter().chain([&at.name]).flat_map(|name| [b"/", name.as_bytes()].concat()));
-        let (shared, pid, device) = (self.0.clone(), client.pid(), *self.0.device.get()?);
-        let look = hawser_site::blocking(move || shared.inquire(Inquiry::OpenAs { pid, device, path }));
-        let inodes: Vec<u64> = tokio::time::timeout(DESCRIPTORS_KNOWN_WITHIN, look).await.ok()??;
-        Some(inodes.into_iter().map(Ino).collect())
     }
 }
