@@ -28,6 +28,7 @@ use crate::locks::lost::Program;
 use crate::locks::mappings::lock_mappings;
 use crate::names::listing::{DirHandle, ListingMemory};
 use crate::names::nameless::Nameless;
+use crate::names::respelling::LastLookups;
 use crate::open::autosave::autosave;
 use crate::open::file::OpenFile;
 use crate::open::handles::{Handle, Handles};
@@ -87,6 +88,7 @@ pub(crate) struct Shared {
     pub editors: Mutex<Editors>,
     pub links: Mutex<Links>,
     pub writers: Mutex<Writers>,
+    pub last_lookups: Mutex<LastLookups>,
     pub documents: Mutex<Documents>,
     pub change_times: Mutex<ChangeTimes>,
     pub append_runs: Mutex<Runs>,
@@ -154,6 +156,7 @@ impl FileSystem {
             writers: Mutex::new(Writers::new()),
             listings: ListingMemory::default(),
             indexes: IndexMemory::default(),
+            last_lookups: Mutex::new(LastLookups::new()),
             documents: Mutex::new(Documents::new()),
             change_times: Mutex::new(ChangeTimes::new()),
             append_runs: Mutex::new(Runs::new()),

@@ -76,6 +76,7 @@ impl Adapter {
         }
         let (directories, thread) = (self.directories.clone(), req.pid());
         directories.lock().heard_from(thread);
+        self.fs.0.last_lookups.lock().note_step(thread);
         let is_stale = directories.lock().is_stale(id);
         let (fs, cache, caller) = (self.fs.clone(), self.cache.clone(), caller(req));
         let work = async move {

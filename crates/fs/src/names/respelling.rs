@@ -3,6 +3,9 @@
 //! Linux looks both names up, and if they are one inode it reports success without asking us. So the
 //! lookup of the new spelling must find nothing. A request does not say what a lookup is for, but
 //! `/proc` says which system call its thread is in, and with what arguments.
+//!
+//! A directory on the way may be spelt like the new name. The kernel asks for a directory's attributes before each step of a
+//! path, but looks up the last parts of a rename's two paths one straight after the other.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -14,9 +17,26 @@ use hawser_tree::{At, Item};
 use crate::attributes::STICKY;
 use crate::callers::inquiry::Inquiry;
 use crate::callers::system_call::SystemCall;
+use crate::recent::Recent;
 use crate::{Caller, FileSystem};
 
 const MAX_PATH_BYTES: usize = 4096;
+
+const REMEMBERED_THREADS: usize = 4096;
+
+/// The name that each thread has found with its latest request.
+pub(crate) struct LastLookups(Recent<u32, At>);
+
+impl LastLookups {
+    pub fn new() -> Self {
+        Self(Recent::new(REMEMBERED_THREADS))
+    }
+
+    /// `thread` has asked for attributes.
+    pub fn note_step(&mut self, thread: u32) {
+        self.0.remove(&thread);
+    }
+}
 
 impl FileSystem {
     /// Whether `caller`, which has looked `found` up by `at`, must find it only by its true spelling.
@@ -27,6 +47,17 @@ impl FileSystem {
         at: &At,
         found: &Item,
     ) -> bool {
+        if rows.tree().genesis().names == NameRules::Exact {
+            return false;
+        }
+        let is_hidden = self.hides_other_spelling(caller, rows, at, found).await;
+        if !is_hidden {
+            self.0.last_lookups.lock().0.insert(caller.thread, at.clone());
+        }
+        is_hidden
+    }
+
+    async fn hides_other_spelling(&self, caller: Caller, rows: &View, at: &At, found: &Item) -> bool {
         if found.place.name == at.name || spelling(rows, found) == at.name {
             return false;
         }
@@ -44,6 +75,10 @@ impl FileSystem {
             return false;
         }
         let (rules, name) = (rows.tree().genesis().names, at.name.as_bytes().to_vec());
+        let is_source = |it: &At| it.dir == at.dir && it.name != at.name && rules.same(&it.name, &at.name);
+        if !self.0.last_lookups.lock().0.get(&caller.thread).is_some_and(is_source) {
+            return false;
+        }
         let (shared, inquiry) =
             (self.0.clone(), Inquiry::IsRespelling { thread: caller.thread, rules, name });
         hawser_site::blocking(move || shared.inquire(inquiry)).await == Some(true)
@@ -61,15 +96,14 @@ pub(crate) fn spelling(rows: &View, item: &Item) -> Name {
     shown.map_or_else(|| item.place.name.clone(), |at| at.name)
 }
 
-/// Whether the last part of the new path is `name`, that of the old is another spelling of it, and no
-/// other part of either could have caused the lookup.
-fn is_new_spelling(rules: NameRules, name: &[u8], paths: &[Vec<u8>; 2]) -> bool {
-    let [old, new] = paths
-        .each_ref()
-        .map(|path| Vec::from_iter(path.split(|byte| *byte == b'/').filter(|part| !part.is_empty())));
-    new.last() == Some(&name)
-        && old.last().is_some_and(|old| rules.key(old) == rules.key(name))
-        && old.iter().chain(&new).filter(|part| **part == name).count() == 1
+/// Whether the last part of the new path is `name`, and that of the old is another spelling of it.
+fn is_new_spelling(rules: NameRules, name: &[u8], [old, new]: &[Vec<u8>; 2]) -> bool {
+    last_part(new) == Some(name)
+        && last_part(old).is_some_and(|old| old != name && rules.key(old) == rules.key(name))
+}
+
+fn last_part(path: &[u8]) -> Option<&[u8]> {
+    path.rsplit(|byte| *byte == b'/').find(|part| !part.is_empty())
 }
 
 /// The old and the new path, if `thread` is in a `rename` that is no exchange.
@@ -113,7 +147,7 @@ mod tests {
     fn only_the_last_part_of_the_new_path_is_hidden() {
         let hides =
             |old: &str, new: &str| is_new_spelling(NameRules::Folded, b"HULL", &[old.into(), new.into()]);
-        assert!(hides("a/hull", "a/HULL") && hides("Hull/", "HULL/"));
-        assert!(!hides("HULL", "keel") && !hides("keel", "HULL") && !hides("HULL/hull", "HULL/HULL"));
+        assert!(hides("a/hull", "a/HULL") && hides("Hull/", "HULL/") && hides("HULL/hull", "HULL/HULL"));
+        assert!(!hides("HULL", "keel") && !hides("keel", "HULL") && !hides("hull/a", "HULL/a"));
     }
 }
