@@ -24,7 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (41)
+## Open, and not reached (40)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
@@ -54,7 +54,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-folder-moves-away-from-its-quota](restored-folder-moves-away-from-its-quota.md): A restored folder that is moved leaves its quota behind
 - [restored-heir-makes-commit-tentative](restored-heir-makes-commit-tentative.md): A committed save can be called tentative again if the heir is restored during a handover
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
-- [samba-does-not-find-other-unicode-form](samba-does-not-find-other-unicode-form.md): A search through Samba misses a name in another Unicode form
 - [samba-never-answers-refused-flush](samba-never-answers-refused-flush.md): Samba never answers a flush that has failed
 - [save-under-other-spelling-undoes-move](save-under-other-spelling-undoes-move.md): A save under another spelling undoes another site's move
 - [scratch-drawings-raise-destruction](scratch-drawings-raise-destruction.md): Hundreds of short-lived scratch drawings raise a false `destruction` alarm
@@ -68,7 +67,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (757)
+## Fixed (758)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -657,6 +656,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [running-program-is-overwritten-from-another-node](running-program-is-overwritten-from-another-node.md): A running program could be written over from another node
 - [running-program-is-overwritten](running-program-is-overwritten.md): A program that was running from the mount could be written over
 - [samba-delete-of-renumbered-name-does-nothing](samba-delete-of-renumbered-name-does-nothing.md): A delete through Samba does nothing while the name's earlier holder is open
+- [samba-does-not-find-other-unicode-form](samba-does-not-find-other-unicode-form.md): A search through Samba misses a name in another Unicode form
 - [samba-handle-follows-rename-on-the-mount](samba-handle-follows-rename-on-the-mount.md): A rename on the mount made the node forget what a Samba client had open
 - [samba-hides-valid-name](samba-hides-valid-name.md): Samba left out a name with a private-use character
 - [samba-misses-file-as-version-arrives](samba-misses-file-as-version-arrives.md): Samba said that a file did not exist just as another site's version of it arrived

@@ -1,8 +1,9 @@
 # A search through Samba misses a name in another Unicode form
-Status: open
+Status: fixed
 
 **Found by** an independent test of failures that other systems have had.
-**How it showed.** A client types the name with `å` as one character. It can open the file by that name. But a search for the same name, which is how `dir`, `del`, `copy` and FindFirstFile look for a file, says that there is none.
-**Cause,** by reading. guessed. crates/fs/src/names/respelling.rs, `needs_true_spelling`, hides other spellings from Samba's lookups. For an open Samba then asks the mount for the real name. For a search it reads the directory and compares by its own rule, which knows no Unicode forms.
-**Fix.** None has been tried.
-**Test.** `tests/defects/public/samba-does-not-find-other-unicode-form.sh`, which is expected to fail.
+**How it showed.** A name typed with `å` as one character opened a file that a Mac had stored with two. A search for it, as by `dir` or `del`, found nothing.
+**Cause.** The mount hides other spellings from Samba, which then asks for the true one. In a search it compares that answer with what was typed, by a rule that knows only case.
+**Fix.** While Samba has just opened the directory, its lookup finds a name that differs by more than case (`crates/fs/src/samba/searches.rs`). To do so always would make a rename from one form to the other a collision.
+**Test.** `tests/defects/public/samba-does-not-find-other-unicode-form.sh`.
+**Cost.** Such a search gives the name as it was typed. A pattern with `*` or `?` is still matched by Samba alone, and so only in the stored form.

@@ -41,6 +41,7 @@ use crate::open::table::OpenFiles;
 use crate::open::writers::Writers;
 use crate::recent::Recent;
 use crate::samba::Documents;
+use crate::samba::searches::Searches;
 use crate::sqlite::{IndexMemory, clear_up_after_dead_nodes};
 use crate::{AskNeighbours, Errno, Gate, Result};
 
@@ -89,6 +90,7 @@ pub(crate) struct Shared {
     pub links: Mutex<Links>,
     pub writers: Mutex<Writers>,
     pub last_lookups: Mutex<LastLookups>,
+    pub searches: Mutex<Searches>,
     pub documents: Mutex<Documents>,
     pub change_times: Mutex<ChangeTimes>,
     pub append_runs: Mutex<Runs>,
@@ -157,6 +159,7 @@ impl FileSystem {
             listings: ListingMemory::default(),
             indexes: IndexMemory::default(),
             last_lookups: Mutex::new(LastLookups::new()),
+            searches: Mutex::new(Searches::new()),
             documents: Mutex::new(Documents::new()),
             change_times: Mutex::new(ChangeTimes::new()),
             append_runs: Mutex::new(Runs::new()),

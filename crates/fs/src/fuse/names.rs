@@ -100,6 +100,7 @@ impl Adapter {
         let (dir, handle) = (ino(id), self.fs.open_dir(ino(id)));
         if flags.0 & libc::O_DIRECTORY != 0 && self.fs.is_samba(caller(req)) {
             self.cache.notices.samba_opened(dir, handle);
+            self.fs.0.searches.lock().begin(req.pid(), dir, handle);
         }
         if flags.0 & libc::O_DIRECTORY != 0 || !self.fs.has_neighbours() {
             return self.calls.answer_now(|| reply.opened(FileHandle(handle.0), FopenFlags::empty()));

@@ -5,6 +5,7 @@
 mod departures;
 pub(crate) mod long_names;
 mod old_paths;
+pub(crate) mod searches;
 pub(crate) mod stand_ins;
 pub(crate) mod streams;
 
