@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::callers::cached_size::cached_size;
 use crate::callers::connections::{Socket, connection};
 use crate::callers::outputs::{has_mapped, outputs};
+use crate::callers::paths::purpose_of_lookup;
 use crate::callers::process::{
     family_has_open, has_open, is_closing, is_output_or_mapped, is_reading_link, is_shell_or_flock,
     mapped_for_writing, may_create, open_inodes,
@@ -23,6 +24,7 @@ use crate::open::appends::WriteCall;
 pub(crate) enum Inquiry {
     WriteCall { thread: u32 },
     IsRespelling { thread: u32, rules: NameRules, name: Vec<u8> },
+    PurposeOfLookup { thread: u32, name: Vec<u8> },
     CachedSize { pid: u32, device: Device, inode: u64 },
     MappedForWriting { pid: u32, device: Device },
     HasOpen { pid: u32, device: Device, inode: u64 },
@@ -44,6 +46,7 @@ impl Inquiry {
         match self {
             Self::WriteCall { thread } => codec::encode(&WriteCall::of(thread)),
             Self::IsRespelling { thread, rules, name } => codec::encode(&is_respelling(thread, rules, &name)),
+            Self::PurposeOfLookup { thread, name } => codec::encode(&purpose_of_lookup(thread, &name)),
             Self::CachedSize { pid, device, inode } => codec::encode(&cached_size(pid, device, inode)),
             Self::MappedForWriting { pid, device } => codec::encode(&mapped_for_writing(pid, device)),
             Self::HasOpen { pid, device, inode } => codec::encode(&has_open(pid, device, inode)),

@@ -5,5 +5,6 @@ pub(crate) mod connections;
 pub(crate) mod dead_files;
 pub(crate) mod inquiry;
 pub(crate) mod outputs;
+pub(crate) mod paths;
 pub(crate) mod process;
 pub(crate) mod system_call;

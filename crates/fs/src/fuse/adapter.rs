@@ -22,6 +22,7 @@ use super::cache::KernelCache;
 use super::calls::Nature::{Change, Query, Write};
 use super::calls::{Calls, Nature};
 use super::convert::{self, bytes, caller, errno};
+use super::detours::DetourLinks;
 use super::handshake;
 use super::node_ids::{Directories, ino};
 use super::replies::{Reply, attributes, done};
@@ -36,6 +37,7 @@ pub(super) struct Adapter {
     pub calls: Calls,
     pub cache: Arc<KernelCache>,
     pub directories: Arc<Mutex<Directories>>,
+    pub detour_links: Arc<Mutex<DetourLinks>>,
     pub long_names: Arc<Mutex<LongNames>>,
     pub directory_locks: Arc<DirectoryLocks>,
     pub ended: watch::Sender<bool>,
@@ -85,6 +87,7 @@ impl fuser::Filesystem for Adapter {
         if annex::has(id) {
             return self.fs.0.annex.forget(ino(id), lookups);
         }
+        self.detour_links.lock().forget(id, lookups);
         self.directories.lock().forget(id, lookups);
         self.fs.0.nameless.lock().forget(ino(id), lookups);
     }
@@ -119,6 +122,10 @@ impl fuser::Filesystem for Adapter {
     fn readlink(&self, req: &Request, id: INodeNo, reply: ReplyData) {
         if annex::has(id) {
             return self.read_link_in_annex(req, id, reply);
+        }
+        let detour = self.detour_links.lock().target(id);
+        if let Some(target) = detour {
+            return self.calls.answer_now(|| reply.data(target.as_bytes()));
         }
         let (fs, caller) = (self.fs.clone(), caller(req));
         let work = async move { fs.read_link(caller, ino(id)).await };

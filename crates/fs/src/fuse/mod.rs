@@ -6,6 +6,7 @@ mod cache;
 mod calls;
 mod convert;
 mod covered;
+mod detours;
 mod early;
 pub(crate) mod errands;
 mod export;
@@ -149,6 +150,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         calls: Calls::new(fs.clone(), crew.clone()),
         cache: cache.clone(),
         directories: cache.mover.directories.clone(),
+        detour_links: Arc::default(),
         long_names: Arc::new(LongNames::new().into()),
         ended: ended_sender,
     };

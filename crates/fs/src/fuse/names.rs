@@ -18,6 +18,7 @@ use super::adapter::Adapter;
 use super::cache::KernelCache;
 use super::calls::Nature::{Change, Query};
 use super::convert::{self, attr, bytes, caller, made_up, maker};
+use super::detours::Detour;
 use super::node_ids::{Answer, BY_NUMBER, Outcome, Place, ino};
 use super::replies::{GENERATION, Reply, TTL};
 use crate::{Caller, Errno, HandleId, Metadata, Result};
@@ -52,21 +53,38 @@ impl Adapter {
         let work = async move {
             gate_is_up.await;
             fs.admit_workstations_into(caller, ino(parent))?;
-            let found = fs.lookup_for(Some(caller), ino(parent), &name).await?;
+            let (found, true_name) = fs.lookup_for(Some(caller), ino(parent), &name).await?;
             cache.up_to_date(found.ino).await;
-            Ok(found)
+            let Some(true_name) = true_name else { return Ok((found, None)) };
+            Ok((found, Some(Detour::choose(&fs, caller.thread, (ino(parent), name), true_name).await)))
         };
-        let (long_names, arrived) = (self.long_names.clone(), Instant::now());
-        self.calls.run(req, Query, work, drop, move |found: Result<Metadata>| {
-            match found {
-                Ok(metadata) => introduce(reply, &kernel, caller, place.clone(), &metadata),
+        let (long_names, links, arrived) =
+            (self.long_names.clone(), self.detour_links.clone(), Instant::now());
+        self.calls.run(req, Query, work, drop, move |answer: Result<(Metadata, Option<Detour>)>| {
+            let found = answer.as_ref().ok().map(|(metadata, _)| metadata.ino);
+            match answer {
+                Ok((metadata, None)) => introduce(reply, &kernel, caller, place.clone(), &metadata),
+                Ok((_, Some(Detour::Link { target, owner }))) => {
+                    kernel.mover.directories.lock().found_none(caller.thread, place.clone());
+                    let link = links.lock().introduce(target, owner);
+                    reply.entry(&TTL, &link, GENERATION)
+                }
+                Ok((dir, Some(Detour::Alias))) => {
+                    let id =
+                        kernel.mover.directories.lock().found_alias(caller.thread, place.clone(), dir.ino);
+                    introduce_directory(reply, &kernel, caller, id, &dir)
+                }
+                Ok((dir, Some(Detour::None))) => {
+                    introduce(reply, &kernel, caller, place.clone(), &dir);
+                    kernel.vacated.look_up_after(caller.thread, dir.ino)
+                }
                 Err(error) => {
                     long_names.lock().note_miss(caller.thread, ino(parent), &place.1);
                     kernel.mover.directories.lock().found_none(caller.thread, place.clone());
                     reply.fail(error)
                 }
             }
-            kernel.vacated.note_answer(caller.thread, &place, arrived, found.ok().map(|it| it.ino));
+            kernel.vacated.note_answer(caller.thread, &place, arrived, found);
         })
     }
 
@@ -267,13 +285,17 @@ pub(super) fn introduce(
         return reply.entry(&TTL, &attr(metadata), GENERATION);
     }
     let (id, is_new) = directories.lock().found(by.thread, place, metadata.ino);
-    cache.note_lookup(ino(id));
-    reply.entry(&TTL, &FileAttr { ino: id, ..attr(metadata) }, GENERATION);
-    directories.lock().sent(by.thread, id);
+    introduce_directory(reply, cache, by, id, metadata);
     // It may have moved since it was found.
     if is_new {
         cache.follow_move(metadata.ino);
     }
+}
+
+fn introduce_directory(reply: ReplyEntry, cache: &KernelCache, by: Caller, id: INodeNo, metadata: &Metadata) {
+    cache.note_lookup(ino(id));
+    reply.entry(&TTL, &FileAttr { ino: id, ..attr(metadata) }, GENERATION);
+    cache.mover.directories.lock().sent(by.thread, id);
 }
 
 /// The directory in which the [`KernelCache`] looks inodes up.

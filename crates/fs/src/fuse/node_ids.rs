@@ -15,6 +15,9 @@
 //!
 //! A process may stand in a directory that has moved, and the kernel answers `..` by itself. So the node has the
 //! kernel [move](super::moves) the old id too.
+//!
+//! An *alias* is an id for a directory's [other spellings](super::detours), and for all directories beneath those. It is never moved,
+//! which would take the true name from the id that programs stand in.
 
 use std::collections::HashMap;
 use std::time::Instant;
@@ -80,6 +83,7 @@ struct Known {
     is_being_renamed: bool,
     /// A hidden thread's call may have moved or removed it. It serves those who have it, but is not given out again.
     is_in_doubt: bool,
+    is_alias: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,18 +125,36 @@ impl Directories {
 
     /// The id with which to tell `thread` that `dir` is at `place`, and whether it is a new one. [`Self::sent`] must follow.
     pub fn found(&mut self, thread: u32, place: Place, dir: Ino) -> (INodeNo, bool) {
+        let is_alias = self.known(place.0).is_some_and(|parent| parent.is_alias);
+        self.give_id(thread, place, dir, is_alias)
+    }
+
+    /// Like [`Self::found`], for a `place` that is not spelt as `dir` is.
+    pub fn found_alias(&mut self, thread: u32, place: Place, dir: Ino) -> INodeNo {
+        self.give_id(thread, place, dir, true).0
+    }
+
+    fn give_id(&mut self, thread: u32, place: Place, dir: Ino, is_alias: bool) -> (INodeNo, bool) {
         let moving = self.movers.get(&thread).filter(|it| it.dir == dir).map(|it| it.id);
         let (ids, state) = (self.ids.entry(moving.map_or(dir, ino)).or_default(), State::Under(place.0));
-        let here =
-            || ids.iter().find(|known| known.state == state && !known.is_in_doubt).map(|known| known.id);
-        let mut all = (0..=u64::MAX >> INO_BITS).map(|high| INodeNo(high << INO_BITS | dir.0));
+        let fits = |known: &&Known| known.state == state && known.is_alias == is_alias && !known.is_in_doubt;
+        let here = || ids.iter().find(fits).map(|known| known.id);
+        let mut all =
+            (u64::from(is_alias)..=u64::MAX >> INO_BITS).map(|high| INodeNo(high << INO_BITS | dir.0));
         let unused = || all.find(|id| ids.iter().all(|known| known.id != *id));
         let id = moving.or_else(here).or_else(unused).unwrap_or(INodeNo(dir.0));
         let known = ids.iter_mut().find(|known| known.id == id);
         let is_new = known.is_none();
         match known {
             Some(known) => known.lookups += 1,
-            None => ids.push(Known { id, lookups: 1, state, is_being_renamed: false, is_in_doubt: false }),
+            None => ids.push(Known {
+                id,
+                lookups: 1,
+                state,
+                is_being_renamed: false,
+                is_in_doubt: false,
+                is_alias,
+            }),
         }
         self.note_answer(thread, place, Some(id));
         (id, is_new)
@@ -230,7 +252,7 @@ impl Directories {
     /// The ids of `dir` that are at rest, each with the parent that the kernel has it under.
     pub fn parents(&self, dir: Ino) -> Vec<(INodeNo, INodeNo)> {
         let at_rest = |known: &Known| match known.state {
-            State::Under(parent) if !known.is_being_renamed => Some((known.id, parent)),
+            State::Under(parent) if !known.is_being_renamed && !known.is_alias => Some((known.id, parent)),
             _ => None,
         };
         self.ids.get(&dir).into_iter().flatten().filter_map(at_rest).collect()

@@ -58,12 +58,17 @@ impl Vacated {
         };
         let is_early = departure.ended.is_none_or(|ended| arrived < ended + LATEST_ARRIVAL);
         if is_early && (thread == HIDDEN_THREAD || departure.past.insert(thread)) {
-            let mut at_risk = self.at_risk.lock();
-            if at_risk.is_none() {
-                tokio::spawn(self.clone().mend());
-            }
-            at_risk.get_or_insert_default().insert((departure.dir, thread), Instant::now());
+            self.look_up_after(thread, departure.dir);
         }
+    }
+
+    /// Gives `dir` its entry under its true name again, once `thread` has acted on the answer that it has just had.
+    pub fn look_up_after(self: &Arc<Self>, thread: u32, dir: Ino) {
+        let mut at_risk = self.at_risk.lock();
+        if at_risk.is_none() {
+            tokio::spawn(self.clone().mend());
+        }
+        at_risk.get_or_insert_default().insert((dir, thread), Instant::now());
     }
 
     /// Makes one lookup at a time, since each may itself meet a vacated name.

@@ -53,11 +53,17 @@ fn stale_if_changed(error: CallError) -> Errno {
 impl FileSystem {
     /// What `name` is in `dir`, counting every call that has returned on any node of the site.
     pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Metadata> {
-        self.lookup_for(None, dir, name).await
+        Ok(self.lookup_for(None, dir, name).await?.0)
     }
 
     /// Like [`Self::lookup`], but hides the name from a `caller` that is about to respell it.
-    pub(crate) async fn lookup_for(&self, caller: Option<Caller>, dir: Ino, name: &[u8]) -> Result<Metadata> {
+    /// With a directory that is spelt otherwise comes its true name.
+    pub(crate) async fn lookup_for(
+        &self,
+        caller: Option<Caller>,
+        dir: Ino,
+        name: &[u8],
+    ) -> Result<(Metadata, Option<Name>)> {
         let name = caller.map_or(name.into(), |caller| self.name_from(caller, name));
         let at = At { dir, name: Name::new(name).map_err(Cause::errno)? };
         let rows = self.0.site.fresh().await;
@@ -65,7 +71,7 @@ impl FileSystem {
         if found.is_err()
             && let Some(gone) = caller.and_then(|caller| self.as_listed_for(caller, &at))
         {
-            return Ok(self.with_unsaved(&rows, &gone).await);
+            return Ok((self.with_unsaved(&rows, &gone).await, None));
         }
         let item = found?;
         if let Some(caller) = caller
@@ -73,8 +79,10 @@ impl FileSystem {
         {
             return Err(Errno::NOENT);
         }
+        let true_name =
+            item.body.is_directory().then(|| respelling::spelling(&rows, &item)).filter(|it| *it != at.name);
         self.remember(rows.position(), &item, at);
-        Ok(self.with_unsaved(&rows, &item).await)
+        Ok((self.with_unsaved(&rows, &item).await, true_name))
     }
 
     /// Makes a directory, link or other file, without opening it.

@@ -7,20 +7,15 @@
 //! A directory on the way may be spelt like the new name. The kernel asks for a directory's attributes before each step of a
 //! path, but looks up the last parts of a rename's two paths one straight after the other.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-
 use hawser_model::{Name, NameRules};
 use hawser_site::View;
 use hawser_tree::{At, Item};
 
 use crate::attributes::STICKY;
 use crate::callers::inquiry::Inquiry;
-use crate::callers::system_call::SystemCall;
+use crate::callers::paths::{last_part, paths_of_rename};
 use crate::recent::Recent;
 use crate::{Caller, FileSystem};
-
-const MAX_PATH_BYTES: usize = 4096;
 
 const REMEMBERED_THREADS: usize = 4096;
 
@@ -101,43 +96,6 @@ pub(crate) fn spelling(rows: &View, item: &Item) -> Name {
 fn is_new_spelling(rules: NameRules, name: &[u8], [old, new]: &[Vec<u8>; 2]) -> bool {
     last_part(new) == Some(name)
         && last_part(old).is_some_and(|old| old != name && rules.key(old) == rules.key(name))
-}
-
-fn last_part(path: &[u8]) -> Option<&[u8]> {
-    path.rsplit(|byte| *byte == b'/').find(|part| !part.is_empty())
-}
-
-/// The old and the new path, if `thread` is in a `rename` that is no exchange.
-fn paths_of_rename(thread: u32) -> Option<[Vec<u8>; 2]> {
-    let call = SystemCall::of(thread)?;
-    let addresses = match (call.number, &call.arguments[..]) {
-        #[cfg(target_arch = "x86_64")]
-        (libc::SYS_rename, [old, new, ..]) => [old, new],
-        #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
-        (libc::SYS_renameat, [_, old, _, new, ..]) => [old, new],
-        (libc::SYS_renameat2, [_, old, _, new, flags, ..])
-            if flags & u64::from(libc::RENAME_EXCHANGE) == 0 =>
-        {
-            [old, new]
-        }
-        _ => return None,
-    };
-    let memory = call.memory()?;
-    let [old, new] = addresses.map(|address| read_path(&memory, *address));
-    Some([old?, new?])
-}
-
-/// In small aligned steps, so as to touch no page that the kernel has not read already.
-fn read_path(memory: &File, address: u64) -> Option<Vec<u8>> {
-    let (mut path, mut step) = (Vec::new(), [0; 256]);
-    while !path.contains(&0) && path.len() < MAX_PATH_BYTES {
-        let next = address.checked_add(path.len() as u64)?;
-        let step = &mut step[next as usize % 256..];
-        memory.read_exact_at(step, next).ok()?;
-        path.extend_from_slice(step);
-    }
-    path.truncate(path.iter().position(|byte| *byte == 0)?);
-    Some(path)
 }
 
 #[cfg(test)]
