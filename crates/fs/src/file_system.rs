@@ -26,6 +26,7 @@ use crate::in_use::watch::LockFiles;
 use crate::locks::claims::{AskForUses, Claims};
 use crate::locks::lost::Program;
 use crate::locks::mappings::lock_mappings;
+use crate::names::kept_spelling::LeftNames;
 use crate::names::listing::{DirHandle, ListingMemory};
 use crate::names::nameless::Nameless;
 use crate::names::respelling::LastLookups;
@@ -90,6 +91,7 @@ pub(crate) struct Shared {
     pub links: Mutex<Links>,
     pub writers: Mutex<Writers>,
     pub last_lookups: Mutex<LastLookups>,
+    pub left_names: Mutex<LeftNames>,
     pub searches: Mutex<Searches>,
     pub documents: Mutex<Documents>,
     pub change_times: Mutex<ChangeTimes>,
@@ -159,6 +161,7 @@ impl FileSystem {
             listings: ListingMemory::default(),
             indexes: IndexMemory::default(),
             last_lookups: Mutex::new(LastLookups::new()),
+            left_names: Mutex::new(LeftNames::new()),
             searches: Mutex::new(Searches::new()),
             documents: Mutex::new(Documents::new()),
             change_times: Mutex::new(ChangeTimes::new()),
