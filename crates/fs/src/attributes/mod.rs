@@ -191,6 +191,10 @@ impl FileSystem {
 
         let file = self.0.files.get(ino);
         let mut mtime = set.mtime;
+        // Pages that came later would pass for new writes, and undo the time. The kernel sends none during a truncation.
+        if let Some(file) = file.as_ref().filter(|_| mtime.is_some() && set.size.is_none()) {
+            self.collect_mapped_pages(file).await;
+        }
         if let Some(file) = &file
             && let Some(unsaved) = &mut file.state.lock().await.unsaved
             && let Some(time) = mtime
