@@ -24,20 +24,20 @@ use crate::open::appends::WriteCall;
 pub(crate) enum Inquiry {
     WriteCall { thread: u32 },
     IsRespelling { thread: u32, rules: NameRules, name: Vec<u8> },
-    PurposeOfLookup { thread: u32, name: Vec<u8> },
     CachedSize { pid: u32, device: Device, inode: u64 },
     MappedForWriting { pid: u32, device: Device },
     HasOpen { pid: u32, device: Device, inode: u64 },
     FamilyHasOpen { pid: u32, device: Device, inode: u64 },
     IsOutputOrMapped { device: Device, inode: u64, could_be_mapped: bool },
     IsClosing { thread: u32 },
-    Connection { pid: u32, known: Option<Socket> },
     IsReadingLink { thread: u32 },
-    OpenInodes { pid: u32, device: Device },
+    OpenInodes { pid: u32, device: Device, unused: Vec<u8> },
     IsShellOrFlock { thread: u32 },
     MayCreate { thread: u32 },
     Outputs { pid: u32, thread: u32, device: Device },
     HasMapped { pid: u32, device: Device, inode: u64 },
+    Connection { pid: u32, known: Option<Socket> },
+    PurposeOfLookup { thread: u32, name: Vec<u8> },
 }
 
 impl Inquiry {
@@ -61,7 +61,7 @@ impl Inquiry {
             Self::Connection { pid, known } => codec::encode(&connection(pid, known)),
             Self::IsClosing { thread } => codec::encode(&is_closing(thread)),
             Self::IsReadingLink { thread } => codec::encode(&is_reading_link(thread)),
-            Self::OpenInodes { pid, device } => codec::encode(&open_inodes(pid, device)),
+            Self::OpenInodes { pid, device, .. } => codec::encode(&open_inodes(pid, device)),
         }
     }
 }

@@ -80,8 +80,8 @@ impl FileSystem {
     /// descriptor, of which the node is not told.
     async fn open_in(&self, client: Process) -> Option<Vec<Ino>> {
         let (shared, pid, device) = (self.0.clone(), client.pid(), *self.0.device.get()?);
-        let look = hawser_site::blocking(move || shared.inquire(Inquiry::OpenInodes { pid, device }));
-        let inodes: Vec<u64> = look.await?;
+        let inquiry = Inquiry::OpenInodes { pid, device, unused: Vec::new() };
+        let inodes: Vec<u64> = hawser_site::blocking(move || shared.inquire(inquiry)).await?;
         Some(inodes.into_iter().map(|id| ino(fuser::INodeNo(id))).collect())
     }
 }
