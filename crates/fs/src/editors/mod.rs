@@ -161,6 +161,8 @@ pub(crate) struct Editors {
     pub samba_users: Table<u32>,
     pub rereadings: Rereadings,
     parts: Parts,
+    /// See [`Self::keeps_unread_bytes`].
+    saving_unread: Recent<(Process, NameKey), ()>,
     /// For each file that may be the temporary one of a save, who has created it and who has filled it while it was empty. With `mktemp` those differ.
     makers: Recent<Ino, [Option<Process>; 2]>,
     /// The file that each process has created last.
@@ -176,6 +178,7 @@ impl Editors {
             samba_users: Table::new(|_| true),
             rereadings: Rereadings::new(),
             parts: Parts::new(),
+            saving_unread: Recent::new(MAKERS),
             makers: Recent::new(MAKERS),
             last_made: Recent::new(MAKERS),
             news: Vec::new(),
@@ -226,10 +229,24 @@ impl Editors {
         self.makers.insert(file, [creator, Some(editor.process)]);
     }
 
+    /// The process is saving a file of which it has [read only a part](perusal). To save the rest is no proof of having seen it.
+    fn keeps_unread_bytes(&mut self, editor: Editor, name: Address) {
+        self.saving_unread.insert((editor.process, name.in_directory), ());
+    }
+
     /// Notes what the process has had to do with `seen`.
     pub fn saw(&mut self, editor: Option<Editor>, name: Address, seen: Seen, tie: Tie) {
-        let basis = Basis { seen, may_be_outdated: tie == Tie::Opened };
-        editor.into_iter().for_each(|editor| self.note(editor, name, Sighting { basis, tie }));
+        let Some(editor) = editor else { return };
+        let has_unread = self.saving_unread.remove(&(editor.process, name.in_directory)).is_some();
+        let basis = Basis { seen, may_be_outdated: tie == Tie::Opened || has_unread };
+        self.note(editor, name, Sighting { basis, tie });
+    }
+
+    /// The version that the process has saved has got another id.
+    pub fn renumbered(&mut self, editor: Editor, name: Address, was: Seen, seen: Seen) {
+        if let Some(it) = self.processes.find(editor.process, name).filter(|it| it.basis.seen == was) {
+            self.note(editor, name, Sighting { basis: Basis { seen, ..it.basis }, tie: Tie::Used });
+        }
     }
 
     /// The process has [read](perusal) a version. Behind Samba that may have been for a preview, and the editor then still has what was read before.

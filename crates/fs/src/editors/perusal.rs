@@ -81,6 +81,11 @@ impl Perusal {
         self.share(self.read_bytes)
     }
 
+    /// SQLite knows which of its pages hold nothing.
+    fn is_partial(&self, reader: &Handle) -> bool {
+        self.read_bytes > 0 && !reader.locks_database.load(Relaxed)
+    }
+
     /// How much goes unread if only the `kept` ranges stay.
     fn share_lost(&self, kept: &[Range<u64>]) -> Share {
         let unread_in = |kept: &Range<u64>| {
@@ -176,16 +181,22 @@ impl FileSystem {
         for handle in Vec::from_iter(unsaved.writers.keys().filter_map(|id| self.0.handles.get(*id).ok())) {
             let Some((editor, name)) = handle.editor().zip(handle.name()) else { continue };
             self.0.editors.lock().rereadings.note_written(editor.process(), std::mem::take(&mut written));
+            let note_kept = |perusal: &Option<Perusal>| {
+                let has_unread = |it: &Perusal| it.is_partial(&handle) && it.share_read() != Share::All;
+                if perusal.as_ref().is_some_and(has_unread) {
+                    self.0.editors.lock().keeps_unread_bytes(editor, name);
+                }
+            };
             if unsaved.stage.only_appends() {
+                note_kept(&handle.perusal.lock());
                 continue;
             }
             let reviewed = self.review_rereading(editor, name).await;
-            // SQLite knows which of its pages hold nothing.
-            let is_partial = |it: &Perusal| it.read_bytes > 0 && !handle.locks_database.load(Relaxed);
             let mut slot = handle.perusal.lock();
-            let lost = slot.as_ref().filter(|it| is_partial(it)).map(|it| it.share_lost(&kept));
+            let lost = slot.as_ref().filter(|it| it.is_partial(&handle)).map(|it| it.share_lost(&kept));
             // The unread bytes that this save keeps are at stake in the next.
             slot.take_if(|_| lost != Some(Share::Nothing));
+            note_kept(&slot);
             let unproven = guess(state.item.seen);
             let basis = match lost {
                 None | Some(Share::Nothing) => reviewed,

@@ -6,7 +6,7 @@ use hawser_model::{Body, Seen};
 use hawser_tree::Ino;
 
 use crate::FileSystem;
-use crate::editors::{Address, Editor, Tie};
+use crate::editors::{Address, Editor};
 
 /// A save, as its editors were noted to have seen it.
 pub(crate) struct HeldSave {
@@ -25,10 +25,6 @@ impl FileSystem {
             return;
         }
         let mut table = self.0.editors.lock();
-        for editor in editors.into_iter().map(Some) {
-            if table.basis(editor, name) == Some(seen.into()) {
-                table.saw(editor, name, now.seen, Tie::Used);
-            }
-        }
+        editors.into_iter().for_each(|editor| table.renumbered(editor, name, seen, now.seen));
     }
 }
