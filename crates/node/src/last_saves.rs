@@ -9,7 +9,7 @@ use hawser_sitelog::Stopped;
 use hawser_tree::Ino;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::open_files::{ANSWER_LIMIT, Question};
 use crate::serve::Node;
@@ -17,6 +17,9 @@ use crate::status::spell;
 
 /// How long a node that is stopping waits for its neighbours' saves. Its own get three times as long.
 const SAVE_LIMIT: Duration = Duration::from_secs(10);
+
+/// It waits so many times for a neighbour that is still at it. With its own saves, that is within the 90 s that systemd allows.
+const FAREWELLS: usize = 4;
 
 /// Without a majority there is no saving, but an election can look like that for this long.
 const MAJORITY_LIMIT: Duration = Duration::from_secs(3);
@@ -84,7 +87,8 @@ impl Node {
 
     /// Returns whether all was saved.
     async fn pause_and_save(&self, mount: &Mount, reason: Reason) -> bool {
-        mount.save_last_writes(|paused| *self.last_saves.pause.lock() = Some((reason, paused))).await.is_ok()
+        let saves = mount.save_last_writes(|paused| *self.last_saves.pause.lock() = Some((reason, paused)));
+        mount.file_system().writing_through(saves).await.is_ok()
     }
 
     /// When a site's nodes are stopped one after another, the last could save nothing. Returns when writes may go on.
@@ -162,7 +166,23 @@ impl Node {
             tracing::error!(file = ?spell(&file), "the last writes to an open file are lost: {why}");
         }
         if !is_removed {
-            self.ask_neighbours::<Ino>(Question::Farewell, SAVE_LIMIT).await;
+            self.say_farewell().await;
+        }
+    }
+
+    async fn say_farewell(&self) {
+        for _ in 0..FAREWELLS {
+            let asking = self.ask_neighbours::<Ino>(Question::Farewell, SAVE_LIMIT);
+            let (began, done) = (Instant::now(), asking.await);
+            if began.elapsed() < SAVE_LIMIT {
+                return;
+            }
+            let staying = self.ask_neighbours::<Ino>(Question::Staying, ANSWER_LIMIT).await;
+            if staying.keys().all(|node| done.contains_key(node))
+                || timeout(MAJORITY_LIMIT, self.site.confirmed()).await.is_err()
+            {
+                return;
+            }
         }
     }
 
@@ -176,7 +196,7 @@ impl Node {
         if may_write {
             // The pages of a mapping come as writes.
             self.last_saves.pause.lock().take();
-            let _ = mount.save_for_good().await;
+            let _ = mount.file_system().writing_through(mount.save_for_good()).await;
         } else {
             let _ = mount.file_system().save_all_for_the_last_time().await;
         }

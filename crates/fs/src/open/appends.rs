@@ -146,7 +146,8 @@ impl FileSystem {
         match half {
             None if syncs => self.sync(id).await,
             Some(HalfAppended { call: None, .. }) if syncs => self.sync_unfinished_call(&handle).await,
-            _ => Ok(()),
+            Some(HalfAppended { call: Some(_), .. }) => Ok(()),
+            _ => self.write_through(&handle.file).await,
         }
     }
 

@@ -115,6 +115,30 @@ impl FileSystem {
         tokio::spawn(all).await.unwrap_or(Err(Errno::NOTCONN))
     }
 
+    /// Runs `last_saves`, which collect the pages of mappings. The majority may go meanwhile, so all is saved first, and then each
+    /// write before it returns. None can be paused yet, since the kernel may need a lock that it holds.
+    pub async fn writing_through<T>(&self, last_saves: impl Future<Output = T>) -> T {
+        if self.0.handles.those(|handle| handle.could_be_mapped()).is_empty() {
+            return last_saves.await;
+        }
+        let _through = self.0.files.write_through();
+        // What is refused now is tried again, for the last time.
+        let _ = self.save_all().await;
+        last_saves.await
+    }
+
+    /// Call it after a program's write has been staged.
+    pub(crate) async fn write_through(&self, file: &OpenFile) -> Result<()> {
+        if !self.0.files.are_written_through() {
+            return Ok(());
+        }
+        match self.save_if_written(file, &file.turn.lock().await).await {
+            // The last save may use the disks' reserves.
+            Err(Errno::NOSPC) => Ok(()),
+            saved => saved,
+        }
+    }
+
     /// Waits for the writes that are under way, and has later ones wait.
     pub async fn pause_writes(&self) -> WritesPaused {
         WritesPaused(Arc::clone(&self.0.writing).write_owned().await)

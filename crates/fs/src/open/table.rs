@@ -22,6 +22,7 @@ struct Table {
     /// The open files that saves have brought back, by their new numbers.
     renumbered: HashMap<Ino, Ino>,
     cached: Recent<Ino, Cached>,
+    written_through: Arc<()>,
 }
 
 /// What the kernel has of a file that is not open.
@@ -35,8 +36,22 @@ pub(crate) struct Cached {
 
 impl OpenFiles {
     pub fn new() -> Self {
-        let (open, renumbered) = Default::default();
-        Self(Arc::new(Mutex::new(Table { open, renumbered, cached: Recent::new(REMEMBERED_CACHES) })))
+        let (open, renumbered, written_through) = Default::default();
+        Self(Arc::new(Mutex::new(Table {
+            open,
+            renumbered,
+            written_through,
+            cached: Recent::new(REMEMBERED_CACHES),
+        })))
+    }
+
+    /// While this is kept, each write is [saved at once](crate::FileSystem::writing_through).
+    pub fn write_through(&self) -> Arc<()> {
+        self.0.lock().written_through.clone()
+    }
+
+    pub fn are_written_through(&self) -> bool {
+        Arc::strong_count(&self.0.lock().written_through) > 1
     }
 
     pub fn is_empty(&self) -> bool {
