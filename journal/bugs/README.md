@@ -24,14 +24,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (36)
+## Open, and not reached (35)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
 - [crash-undoes-confirmed-delete](crash-undoes-confirmed-delete.md): A crash undoes a delete if the name was made again within 2 s
 - [damaged-node-on-full-disk-never-returns](damaged-node-on-full-disk-never-returns.md): A node with damaged metadata and a nearly full disk never catches up
 - [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
-- [handled-signal-does-not-end-append](handled-signal-does-not-end-append.md): While a site lacks its majority, only a signal that kills ends a waiting append
 - [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
 - [moving-forgotten-copy-moves-the-drawing](moving-forgotten-copy-moves-the-drawing.md): If a restored site renames a conflict copy that the fleet has forgotten, the original moves
 - [nfs-saves-count-as-roots](nfs-saves-count-as-roots.md): Saves through NFS count as root's, so `restore --by USER` undoes nothing and succeeds
@@ -63,7 +62,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (763)
+## Fixed (764)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -256,6 +255,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [going-back-shows-deleted-secret](going-back-shows-deleted-secret.md): Going back shows a deleted secret in a folder that stays open
 - [going-back-undoes-save-from-before-a-stop](going-back-undoes-save-from-before-a-stop.md): Going back removes a file that was saved before a stop
 - [half-copied-file-passes-for-whole](half-copied-file-passes-for-whole.md): Half a copied file passed for whole if its length had been set first
+- [handled-signal-does-not-end-append](handled-signal-does-not-end-append.md): While a site lacked its majority, only a signal that kills ended a waiting append
 - [handover-then-retiring-loses-history](handover-then-retiring-loses-history.md): Retiring a site lost the old versions and deleted files that only it had
 - [hidden-programs-rename-strands-bystander](hidden-programs-rename-strands-bystander.md): On a node in a container, a rename gave `ESTALE` to a program in another directory
 - [history-after-replacing](history-after-replacing.md): Whoever could replace a file could read its past

@@ -7,6 +7,7 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::callers::process::{is_being_killed, is_dead};
 use crate::crew::Crew;
+use crate::open::appends::HAS_DONE_NOTHING;
 use crate::{Errno, FileSystem, Result};
 
 /// A call younger than this is never given up. It covers a change of leader.
@@ -38,7 +40,7 @@ pub(super) enum Nature {
     Change,
     /// Like a change, but it must begin too: the kernel has acted on it already, and never sends it again.
     Irrevocable,
-    /// Like that, but an append is given up only if its process is being killed. A program that is told `EINTR` writes again.
+    /// Like that, but an append that has begun is given up only if its process is being killed. A program that is told `EINTR` writes again.
     Write { appends: bool },
     /// It waits for another program, so any signal drops it.
     LockWait,
@@ -79,7 +81,8 @@ impl Calls {
         answer: impl FnOnce(Result<T>) + Send + 'static,
     ) {
         let _context = self.runtime.enter();
-        let mut work = Box::pin(work);
+        let has_done_nothing = Arc::new(AtomicBool::new(false));
+        let mut work = Box::pin(HAS_DONE_NOTHING.scope(has_done_nothing.clone(), work));
         let mut begun =
             matches!(nature, Nature::Irrevocable | Nature::Write { .. }) || *self.stragglers.borrow() == 0;
         // Most calls never wait, and are spared two switches of thread by being tried right here.
@@ -94,7 +97,7 @@ impl Calls {
         let (calls, signal) = (self.clone(), Arc::new(Notify::new()));
         self.waiting.lock().insert(id, signal.clone());
         self.runtime.spawn(async move {
-            let mut given_up = pin!(calls.given_up(nature, thread, &signal));
+            let mut given_up = pin!(calls.given_up(nature, thread, &signal, &has_done_nothing));
             if !begun {
                 let mut stragglers = calls.stragglers.subscribe();
                 begun = tokio::select! {
@@ -115,6 +118,7 @@ impl Calls {
             match result {
                 Some(result) => answer(result),
                 None if begun
+                    && !has_done_nothing.load(Relaxed)
                     && matches!(nature, Nature::Change | Nature::Irrevocable | Nature::Write { .. }) =>
                 {
                     calls.stragglers.send_modify(|count| *count += 1);
@@ -144,7 +148,7 @@ impl Calls {
         self.waiting.lock().get(&id).inspect(|signal| signal.notify_one()).is_some()
     }
 
-    async fn given_up(&self, nature: Nature, thread: u32, signal: &Notify) {
+    async fn given_up(&self, nature: Nature, thread: u32, signal: &Notify, has_done_nothing: &AtomicBool) {
         let died = async {
             tokio::time::sleep(PATIENCE).await;
             while !is_dead(thread) {
@@ -152,12 +156,12 @@ impl Calls {
             }
         };
         tokio::select! {
-            () = self.interrupted(nature, thread, signal) => {}
+            () = self.interrupted(nature, thread, signal, has_done_nothing) => {}
             () = died, if nature == Nature::Paging => {}
         }
     }
 
-    async fn interrupted(&self, nature: Nature, thread: u32, signal: &Notify) {
+    async fn interrupted(&self, nature: Nature, thread: u32, signal: &Notify, has_done_nothing: &AtomicBool) {
         let patient_until = Instant::now() + PATIENCE;
         signal.notified().await;
         if nature == Nature::LockWait {
@@ -177,7 +181,7 @@ impl Calls {
             && self.fs.0.threads.process_of(thread).is_some()
             && (appends || self.fs.may_append_otherwise(thread).await)
         {
-            while !is_being_killed(thread) {
+            while !has_done_nothing.load(Relaxed) && !is_being_killed(thread) {
                 tokio::time::sleep(SILENCE / 4).await;
             }
         }

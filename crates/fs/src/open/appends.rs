@@ -9,7 +9,7 @@
 
 use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
@@ -30,6 +30,11 @@ const LEAST_CUT_BYTES: usize = 256;
 /// The rest of a call never comes if its program is killed, or its buffer is bad.
 const REST_COMES_WITHIN: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(1);
+
+tokio::task_local! {
+    /// While this is set, the request that is being run may be dropped, whatever its nature.
+    pub(crate) static HAS_DONE_NOTHING: Arc<AtomicBool>;
+}
 
 /// A call whose first requests have been staged. The kernel lets no other write to the file in meanwhile.
 #[derive(Clone, Copy)]
@@ -106,6 +111,8 @@ impl FileSystem {
         let handle = self.0.handles.get(id)?;
         // The end of a write makes the kernel discard a refresh. One through the cache holds a page that it needs.
         if handle.bypasses_cache {
+            // A save keeps the state for as long as it waits for the site.
+            handle.file.wait_harmlessly(async { drop(handle.file.state.lock().await) }).await;
             drop(handle.file.refreshing.lock().await);
         }
         let write: Option<WriteCall> = match self.may_be_more_than_it_says(&handle, offset, &edit).await {
@@ -125,6 +132,9 @@ impl FileSystem {
             Edit::Write { data, .. } if handle.is_appending_for_windows(offset).await => Edit::Append(data),
             edit => edit,
         };
+        if matches!(edit, Edit::Append(_)) {
+            self.wait_before_appending(&handle.file, syncs).await;
+        }
         let earlier = *handle.file.half_appended.lock();
         let (mut half, thread, until) = (None, caller.thread, Instant::now() + REST_COMES_WITHIN);
         match (&edit, write) {
@@ -149,6 +159,17 @@ impl FileSystem {
             Some(HalfAppended { call: Some(_), .. }) => Ok(()),
             _ => self.write_through(&handle.file).await,
         }
+    }
+
+    /// An append that has been staged cannot be taken back. So it first waits for a save that is under way, and for the majority if it `syncs`.
+    async fn wait_before_appending(&self, file: &OpenFile, syncs: bool) {
+        let wait = async {
+            drop(file.turn.lock().await);
+            if syncs && self.has_neighbours() {
+                self.0.site.confirmed().await;
+            }
+        };
+        file.wait_harmlessly(wait).await
     }
 
     /// Whether the write that `thread` is making may go to the end of its file, though that was not opened for appending.
@@ -234,6 +255,16 @@ impl FileSystem {
 }
 
 impl OpenFile {
+    /// Has a write that has done nothing yet `wait` where a signal can end it. The rest of an append that has begun does not.
+    async fn wait_harmlessly(&self, wait: impl Future<Output = ()>) {
+        let set = |value| _ = HAS_DONE_NOTHING.try_with(|it| it.store(value, Ordering::Relaxed));
+        if self.half_appended.lock().is_none_or(|half| half.until <= Instant::now()) {
+            set(true);
+            wait.await;
+            set(false);
+        }
+    }
+
     /// `thread` is making a call that is no write. The kernel calls all threads that are hidden from the node 0.
     pub fn note_other_call(&self, thread: u32) {
         self.half_appended.lock().take_if(|half| half.thread == thread && thread != 0);
