@@ -52,6 +52,8 @@ pub(crate) struct Habit {
     has_appended_by_flag: bool,
     /// Where its last write ended.
     next_offset: u64,
+    /// In a write-ahead log, where it has written the header of its latest commit frame.
+    pub commit_frame: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -150,7 +152,7 @@ impl FileSystem {
             _ => {}
         }
         *handle.file.half_appended.lock() = half.or(earlier);
-        let staged = self.edit(id, edit, drop_set_id).await;
+        let staged = self.saving_commits(&handle, &edit, self.edit(id, edit.clone(), drop_set_id)).await;
         *handle.file.half_appended.lock() = half.filter(|_| staged.is_ok());
         staged?;
         match half {

@@ -9,7 +9,7 @@ use super::pages::{Pages, word};
 
 const DATABASE_MAGIC: &[u8; 16] = b"SQLite format 3\0";
 const HEADER_BYTES: usize = 32;
-const FRAME_HEADER_BYTES: usize = 24;
+pub(super) const FRAME_HEADER_BYTES: usize = 24;
 /// Its last bit says in which byte order the checksums read the log.
 const MAGIC: u32 = 0x377f_0682;
 const VERSION: u32 = 3_007_000;
