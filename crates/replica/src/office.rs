@@ -3,6 +3,8 @@
 //! A handover has three steps, and commits go on through the first two. The primary *nominates* an heir, and
 //! from then on calls no more bytes stored. The heir fetches all that has been called so, and *accepts*.
 //! The primary then *hands over* in its last commit, and the heir opens an epoch on the same chain.
+//!
+//! Until then the former primary answers for the bytes. An heir that has come to lack some, as by being restored, fetches them first.
 
 use ed25519_dalek::SigningKey;
 use hawser_model::{
@@ -13,6 +15,7 @@ use hawser_tree::storage::{Table, load};
 use hawser_tree::{Tree, View};
 
 use crate::chain::Statement;
+use crate::log::Head;
 use crate::writer::Writer;
 use crate::{Claim, FleetError, Log, Signature};
 
@@ -150,15 +153,15 @@ pub(crate) enum Task {
 
 impl Task {
     /// Reads only counters, unless there is an heir.
-    pub fn due(view: &View, committing: bool) -> Option<Self> {
+    pub fn due(view: &View, head: &Head) -> Option<Self> {
         let (regime, totals) = (view.regime(), view.totals());
         match regime.heir.zip(view.nomination()) {
             Some((heir, nomination)) if heir == view.site() => {
                 let is_ready = !nomination.accepted && totals.owed_files == 0;
                 is_ready.then_some(Self::Succeed(Succession::Accept(nomination.at)))
             }
-            _ if view.is_primary() && totals.owed_files > 0 => Some(Self::Disown),
-            _ if !committing => None,
+            _ if totals.owed_files > 0 && guarantor(view, head) == view.site() => Some(Self::Disown),
+            _ if !head.committing => None,
             Some((heir, nomination)) => nomination
                 .accepted
                 .then(|| Self::Succeed(Succession::HandOver(regime.tenure.handed_to(heir)))),
@@ -167,7 +170,26 @@ impl Task {
     }
 }
 
+/// The site that must hold all that is called stored, or say that it does not.
+fn guarantor(view: &View, head: &Head) -> SiteId {
+    let (last, present) = (head.term.tenure, view.regime().tenure);
+    let is_between = present == last.handed_to(present.site) && !view.is_retired(last.site);
+    if is_between { last.site } else { present.site }
+}
+
 impl Log<'_> {
+    /// Whether this site has handed the office over, and holds no commit of its heir's.
+    pub(crate) fn has_just_handed_over(&self) -> bool {
+        !self.is_primary() && guarantor(&self.view, &self.head) == self.view.site()
+    }
+
+    /// Whether the office has been handed to this site, which has yet to fetch some of what is committed.
+    pub fn awaits_inheritance(&self) -> bool {
+        self.is_primary()
+            && self.view.totals().owed_files > 0
+            && guarantor(&self.view, &self.head) != self.view.site()
+    }
+
     /// The greatest tenure that this site has heard of. That is the one in force, unless it is this site's
     /// own, and the site has lost the fleet's authority by being restored from a backup.
     pub fn latest_tenure(&self) -> Tenure {
@@ -198,7 +220,7 @@ impl Log<'_> {
 
     /// Whether [`crate::Command::Tend`] would do anything.
     pub fn needs_tending(&self) -> bool {
-        Task::due(&self.view, self.head.committing).is_some()
+        Task::due(&self.view, &self.head).is_some()
     }
 }
 
@@ -217,7 +239,7 @@ impl Writer {
     /// Does one slice of the [`Task`] that is due.
     pub fn tend(&mut self, tree: &mut Tree) {
         let (view, after) = (tree.view(), self.head.surveyed);
-        let (ops, surveyed) = match Task::due(&view, self.head.committing) {
+        let (ops, surveyed) = match Task::due(&view, &self.head) {
             None => return,
             Some(Task::Succeed(step)) => {
                 return self.write(tree, 0, Vec::new(), Some(FleetChange::Succession(step)));

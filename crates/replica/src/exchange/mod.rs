@@ -253,7 +253,7 @@ impl Exchange {
             .or_else(|| log.proof_to_resume())
         {
             Some(Command::Recognise(proof))
-        } else if log.needs_tending() {
+        } else if log.needs_tending() && !(log.has_just_handed_over() && self.may_lack_commits(log)) {
             Some(Command::Tend)
         } else if self.epoch_is_due(now, log) {
             Some(Command::OpenEpoch { effort })
@@ -503,7 +503,7 @@ impl Exchange {
 
     /// Whether this is a primary that has started cold, and has adopted any longer commit log within reach.
     fn epoch_is_due(&mut self, now: Duration, log: &Log) -> bool {
-        if !log.is_primary() || log.is_committing() || log.has_lost_authority() {
+        if !log.is_primary() || log.is_committing() || log.has_lost_authority() || log.awaits_inheritance() {
             return false;
         }
         let heard = |site: &SiteId| self.peers.get(site).and_then(|peer| peer.heard.as_ref());
@@ -526,6 +526,12 @@ impl Exchange {
         }
         self.ahead.values().all(|at| now >= *at + RETURN_WAIT)
             && (now >= self.started + ADOPTION_WAIT || all_heard())
+    }
+
+    /// A former primary that is only catching up with its handover has long ceased to answer for any bytes.
+    fn may_lack_commits(&self, log: &Log) -> bool {
+        let heard = self.peers.values().filter_map(|peer| Some(peer.heard.as_ref()?.csn));
+        heard.max().is_none_or(|csn| csn > log.csn())
     }
 
     /// Whether this site has to adopt the state of some peer.
