@@ -23,6 +23,19 @@ impl Store {
     ///
     /// It fails with [`Error::Invalid`] if a blob has another size than the content, or a list, claims for it.
     pub fn find_damage_in(&self, content: Content) -> Result<Vec<BlobId>> {
+        self.find_damage_unless(content, |location| self.0.packs.is_remote(location.at.pack))
+    }
+
+    /// Likewise, but it reads what is in a bucket too. That is for whoever is about to give up another copy.
+    pub fn find_all_damage_in(&self, content: Content) -> Result<Vec<BlobId>> {
+        self.find_damage_unless(content, |_| false)
+    }
+
+    fn find_damage_unless(
+        &self,
+        content: Content,
+        is_trusted: impl Fn(Location) -> bool,
+    ) -> Result<Vec<BlobId>> {
         let new_from = self.0.assembled.take(content.into());
         let (mut bad, mut opened) = (Vec::new(), HashSet::new());
         let mut stack = Vec::from_iter((content != Content::EMPTY).then(|| Child::from(content)));
@@ -30,7 +43,7 @@ impl Store {
             let is_sound = match self.locate(id)? {
                 _ if list::zeros(id).is_some() => self.node_once(child).map(|_| true)?,
                 None => false,
-                Some(location) if self.0.packs.is_remote(location.at.pack) => true,
+                Some(location) if is_trusted(location) => true,
                 Some(location) if location.level == 0 && self.is_sound_chunk(child)? => true,
                 Some(_) if !opened.insert((id, size)) => true,
                 Some(_) => match self.node_once(child) {

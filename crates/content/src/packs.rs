@@ -297,7 +297,7 @@ impl Packs {
     }
 
     /// The sound records from `from` to the end of its pack, as the disk has them and not the kernel's cache.
-    /// Also whether the disk gave all that it was asked for.
+    /// Also whether the disk or bucket gave all that it was asked for.
     pub fn scan(&self, from: Position) -> io::Result<(impl Iterator<Item = (Location, Blob)> + use<>, bool)> {
         let (bytes, is_whole) = match File::open(self.path(from.pack)) {
             Ok(file) => {
@@ -307,8 +307,10 @@ impl Packs {
             Err(error) => {
                 let mut bytes =
                     self.remote_of(from.pack).ok_or(error)?.get(from.pack, None).unwrap_or_default();
+                // An object that is missing or short may yet be put back.
+                let is_whole = !bytes.is_empty() && bytes.len() as u64 >= self.length(from.pack)?;
                 bytes.drain(..bytes.len().min(from.offset as usize));
-                (bytes, true)
+                (bytes, is_whole)
             }
         };
         Ok((record::scan(bytes.into(), from), is_whole))

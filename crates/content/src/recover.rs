@@ -219,7 +219,7 @@ fn catch_up(index: &Index, packs: &Packs, checkpoint: Position, start: Start) ->
         let (records, is_whole) = packs.scan(from)?;
         let records = Vec::from_iter(records.map(|(location, blob)| (blob.id, location)));
         if !is_whole {
-            tracing::warn!(pack = pack.0, "part of a pack cannot be read; check the disk");
+            tracing::warn!(pack = pack.0, "part of a pack cannot be read; check the disk or bucket");
             unread.insert(pack);
         }
         if start == Start::Nothing {

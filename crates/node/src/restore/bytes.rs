@@ -32,8 +32,8 @@ impl Restorer<'_> {
         let (site, mut mended) = (&self.node.site, Vec::new());
         let patience = if self.read(|view| view.members().len() > 1) { PATIENCE } else { Duration::ZERO };
         loop {
-            let store = site.content().clone();
-            let found = blocking(move || store.find_damage_in(content)).await;
+            let store = site.content().without_waiting();
+            let found = blocking(move || store.find_all_damage_in(content)).await;
             let mut bad = found.map_err(|error| format!("its bytes cannot be read: {error}"))?;
             if bad.is_empty() {
                 return Ok(());

@@ -134,7 +134,7 @@ pub(crate) fn past_after(site: &Site, after: Option<ObjectId>) -> Option<(Object
 
 fn is_sound(store: &Store, content: Content, scrutiny: Scrutiny) -> content::Result<bool> {
     Ok(holds_sound(store, content)?
-        && (scrutiny == Scrutiny::Known || store.find_damage_in(content)?.is_empty()))
+        && (scrutiny == Scrutiny::Known || store.find_all_damage_in(content)?.is_empty()))
 }
 
 /// Makes those of `contents` that `leaver` can supply sound and durable at this site, and returns them.
