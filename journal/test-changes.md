@@ -529,3 +529,30 @@ Each by a tester of that fix. The simulator's checks were only read.
 | ec3a0bd9 | Accepted, but it drops the plain rename and delete of a private file, which should be kept as a story of its own. It now is: `a_repeated_rename_does_not_bring_back_a_private_file_that_was_deleted`. |
 | 3658c1bd | **No verdict.** It undoes a part of a034b8d2, and `nfs-listing-beside-moves-fails` becomes a known failure. |
 | `dated-name-is-replaced-by-unsaved-file` | **No verdict.** It failed a whole run, and then 40 of 40 on a quiet machine, by an older bug that 582031db has too. It now waits until its first files are sealed, and its old form is `unsaved-file-takes-young-files-name`. Its delete and rename also follow at once. |
+
+## An independent review at 2057609f
+
+By reading, unless runs are given. The runs were at 2057609f, on a machine with a load of about 70.
+
+| Commit | Verdict | Why |
+|---|---|---|
+| 2057609f | **Weaker** | A `settle` was added to a failing test, which is a change of timing to make it pass. The old form stays, but as a known failure, so nothing has to hold for a young file. That form, `unsaved-file-takes-young-files-name`, **held in 9 of 9 runs**, so it does not reliably show its bug either |
+| b5fbd0b2 | **Weaker**, slightly | The delete now comes right before its rename. The refused rename between the two, and the time that it took, are no longer tested. The old order held in 9 of 9 runs, and in 3 of 3 with the `settle`: put it back |
+| 3b73f731 | Stricter than its parent | It excuses fewer deletes. `LateBytes` is still weaker than at 582031db, since the refused exemption for renames stays |
+| e64d07fc | **Weaker**, as step 3 allows | Two simulator tests go with the fixes that they tested. Neither was there at 582031db, and the three scripts stay unchanged, as known failures. That list's header says that a name "never comes back" |
+| 3658c1bd | The script is as strict; **CI is weaker** | Only a comment changes, but the script need no longer hold. Only moved directories were undone, so its removals and moved files lose their guard needlessly. Give them a story that must hold |
+| 0c96f801 | As strict | Only a comment |
+| d6feae03 | Stricter | Two known failures must now hold. The simulator's checks only gain arms for a new variant: one panics, and one treats it like `Mode` |
+| 89e2f220 | As strict | A logger that writes through the shutdown replaces one write of 2 MB, and every line that returned must be there. The old form still held in 3 of 3 runs, so no failure was hidden |
+| 16dee58c | Stricter | It waits only for the name. The first read must then be right, where any read in 30 s did before |
+| f2271889 | Stricter | The story is back byte for byte. The other excuses only `ENOSPC` with little room, where it excused any failure |
+
+## docs/conflicts.md since 582031db
+
+| Change | Verdict |
+|---|---|
+| "Read any part" becomes "read all of it through one descriptor" | **Narrows P81** ("a program that has read the version leaves neither copy nor record"). Reading all of it through several opens now leaves a record. So does reading all of it and then writing as many bytes outside the tree, if the program knew an earlier version. Reading up to half can leave a copy. It strengthens P4, and no data is at risk. Record it as a cost under step 4 |
+| A patch of unread bytes leaves a record; a version that followed a move counts; a backup gives a copy | Strengthens P4 |
+| Two more cases in which an edit goes back from a backup's name | Strengthens P75, and adds two narrow exceptions to P69 and P76 |
+| Namesakes do not merge in `Quarantine/` | An exception to the letter of P69, which P165 needs |
+| An access list gives back no bits that another site took away | Strengthens P165. It is an exception to "the later one holds", and is listed among the cases that are no conflict |

@@ -235,3 +235,53 @@ Branch `next`, Samba 4.17.12, Linux 7.3. "Held" covers only what the row names. 
 - `lab settle` times out while vim has files open.
 - `Action::SavedBy` is written at any level. No release that can negotiate lacks it, but [the rule](../docs/formats.md) asks for a level.
 - With a neighbour paused, the first `mv` over another file once took 2.3 s, against 0.3 s before eb0b43b1. It may be waiting for a minority, against P12.
+
+## Verdicts on the operator's tools, at 2057609f
+
+"Held" means in the runs described, mostly one each. Each script showed at least twice, and its control held.
+
+| Promise | Verdict | How tried |
+|---|---|---|
+| P36, P138 and the table of `--mirror` | **Broken** | `mirror-takes-lost-file-for-deleted`, `mirror-from-old-disk-keeps-what-source-closed`. It held in 777 random histories with changes of rights, with 285 kills of the command, and on a full disk |
+| P38, P134 | **Broken** | `retiring-overlooks-object-lost-from-bucket`. fleet.md admits that the bucket is not read, but the known issues do not list it |
+| P92, P97 | **Broken** | `node-deletes-object-that-came-back`. Without a lost index nothing was lost in two runs of 150 s with kills, sweeps, and 12% false or garbled answers |
+| P83, P86 | **Broken** with a bucket | `restore-replaces-sound-file-from-damaged-bucket` |
+| A backup has every save and the history, or names what it lacks | **Broken** | `backup-leaves-out-history-fetched-since`, `backup-drops-history-in-a-short-cut`, `backup-leaves-out-missing-save-in-silence`, `rebuild-is-silent-on-files-that-backup-lacks` |
+| A backup that is killed, run twice at once, or repaired | Held | 25 rounds. Of two at once, one mostly fails with "File exists". A full node, a paused neighbour and the service's user were no obstacle |
+| P116 | **Broken**, loudly | `sparse-file-stops-rescue`. Seven killed rescues left archives that `import` calls too short. A path of over 4,096 bytes is rescued, but cannot be imported |
+| P38, P115 otherwise | Held | The fetching node was wiped right after `retire`. A full primary refused, and a vessel's bucket outage made it wait |
+| P102 | Held | Four removals at once, down to the node that had been cut off. Two nodes to one whose bucket had lost its objects |
+| P28, P106, P114 | Held | Two old nodes returned after a rebuild, and were recovered: both sides' saves were kept, in 3 runs |
+| P143 to P145 | Held | Three bundles of 6 to 8 disks, with edits, restarts of the exporter and killed applies |
+| P142 | Held | A seed from a killed node with a lock, half a rewrite and an open database |
+| P44 | Held | A seed, a bundle and a bucket node of 7106f08, and then level 3 |
+| P99 | Held | `reset` was killed at each rename: the node had everything or refused to start. It also worked on a full disk |
+
+### Leads
+
+- A mirror pass or import seems not to notice that a file under 256 KiB is lost from a bucket, until something has read it. `--compare` reads it.
+- `backup restore` names files before it syncs them, so a power cut may leave empty ones. A target that refuses symbolic links should end the whole restore. Both by reading.
+- Superseded nodes deliver with `Scrutiny::Known`, so unnoticed damage at the receiver may cost the last sound copy.
+- `site rescue` writes into its own mount without a warning.
+- Not tried: format 2, upgrades from ffea39cb, kills of the node in a mirror pass, and power cuts during these tools.
+
+## Verdicts on real programs, at 2057609f
+
+Programs on the mount ran as root. "Each step" is each call that changes the tree.
+
+| Promise | Tried | Verdict |
+|---|---|---|
+| P1, P5, P31: files | 24 ways to save (vim, cp, rsync, tar, sed, zip, logrotate and others), at each of 237 steps, in 8 plays: kill, stop, pause, and an edit, move or delete elsewhere | Held |
+| P1, P31: databases | Two sites write one name | **Broken:** `new-databases-journal-empties-its-namesake`, `attached-databases-journal-undoes-another-sites-commit`, `database-copy-is-parted-from-its-hot-journal`, `copied-log-goes-into-another-sites-database` |
+| P7 | Four journal modes, at each of 626 steps: the program killed, or the node killed, stopped or paused | Held there. **Broken:** `pause-after-checkpoint-corrupts-database` |
+| P5: databases | Three journal modes, killed at each step, against a move or delete elsewhere | Held |
+| P9; other sites get a database "after each transaction" | Each step seen from another site; 54 mixes of mode, `synchronous` and locking | **Broken:** `other-sites-read-uncommitted-transaction`. With `synchronous=off`, no WAL and a lock that stays, nothing crossed in 40 s (one run, no script) |
+| P4 | vim and sed at each step; LibreOffice in four formats | **Broken** for .odt, in most runs: `libreoffice-saves-over-unseen-version` |
+| P2, P20 | logrotate, with its node killed at each step | **Broken:** `crash-brings-rotated-log-back` |
+| P3 | Two nodes append 200 lines, under each of four kinds of rotation | Held |
+| P10 | Saves seen from another site at each step | Held for files. A killed *program's* half takes the name, as on a local disk |
+| P18 | Three nodes compared after each play | Held |
+| P1: git | A commit at 48 steps with its node killed, against a vessel's; pushes and `gc` on three nodes | Held, and `fsck` passed. One push beside a `gc` failed with `ENOENT`; a local disk was not compared |
+| P39, NFS | 25 pairs of acts by smbclient and libnfs across a cut, with both servers' nodes then killed; SQLite's calls replayed through Samba and broken off | Held, once |
+| SQLite through NFS | libnfs gave `ERANGE` once locks were used, which was not traced | No verdict |
+| The kernel's NFS and SMB clients | This kernel lists neither | Not tried |
