@@ -19,9 +19,9 @@ must does job "report = os.open('$B/report.csv', os.O_WRONLY | os.O_CREAT | os.O
 survey = os.open('$B/survey.csv', os.O_WRONLY | os.O_CREAT | os.O_TRUNC); os.write(survey, os.urandom(3500000))"
 fill() { rm -f "$DISK/filler"; fallocate -l $(($(df --output=avail -k "$DISK" | tail -n 1) - 3000))K "$DISK/filler"; }
 must within 20 fill
+must does job "os.unlink('$B/survey-$day.csv')"
 renamed=() wrong=
-does job "os.rename('$B/report.csv', '$B/report-$day.csv')" && renamed+=(report)
-does job "os.unlink('$B/survey-$day.csv'); os.rename('$B/survey.csv', '$B/survey-$day.csv')" && renamed+=(survey)
+for name in report survey; do does job "os.rename('$B/$name.csv', '$B/$name-$day.csv')" && renamed+=("$name"); done
 for name in report survey; do ! does job "os.close($name)" || untried "the disk was not full"; done
 for name in "${renamed[@]}"; do wrong+=" $name-$day.csv has $(wc -c <"$B/$name-$day.csv") of 3500000 bytes;"; done
 [ -z "$wrong" ] || shows "the rename succeeded, and$wrong"
