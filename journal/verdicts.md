@@ -135,7 +135,7 @@ The random histories are `checker/fz.py MOUNT all|by FROM TO` (one site) and `ch
 
 ## Verdicts on the core, at 582031db
 
-All on four cores. "Held" means in the runs named, mostly one each. The loads are in `checker/`.
+All on four cores. "Held" means in the runs named, mostly one each.
 
 - **Audit**: `tests/audit/run.py --seed 77121 --wider`: 45,681 calls and 39 faults, with a handover and a takeover.
 - **Churn** (`churn.sh`, `work.py`): an exact model of each owner's folder, with each call read back through a random node of its site. Sites of 2, 4 and 5 nodes beside a vessel; 48 tries of `node remove`,
@@ -285,3 +285,31 @@ Programs on the mount ran as root. "Each step" is each call that changes the tre
 | P39, NFS | 25 pairs of acts by smbclient and libnfs across a cut, with both servers' nodes then killed; SQLite's calls replayed through Samba and broken off | Held, once |
 | SQLite through NFS | libnfs gave `ERANGE` once locks were used, which was not traced | No verdict |
 | The kernel's NFS and SMB clients | This kernel lists neither | Not tried |
+
+### Verdicts on the core, at 2057609f
+
+On four cores. "Held" means in the runs named.
+
+- **Record**: tests/defects/record/checker, 150 s, 3+3+1 nodes, 47,000 calls.
+- **Stories** (`stories.py`): about 5,400 random stories and 90,000 calls, with handles open across renames and deletes, compared with a local disk. Kills, pauses, cuts, old and empty disks, a restored site, handovers, two sites apart.
+- **Sq** (`sq.py`): six runs of SQLite in four journal modes, rotated logs and a queue, under random faults that include power losses and full disks.
+
+| Promise | Verdict | How tried |
+|---|---|---|
+| P1, P8, P20 | **Broken** | `pause-undoes-closed-truncation`. Held in Record, and for two sites apart in Stories |
+| P2, P164 | **Broken** | `pause-undoes-chmod-of-file-being-rewritten`, `rename-after-pause-moves-old-version` |
+| P6, P54 | **Broken** | `idle-connection-lets-refused-copy-wreck-database` |
+| P7, P9 | **Broken** | `pause-rolls-back-commit-beside-open-query` (`synchronous=normal`). Sq lost no commit. Record had one fall back, which fits the known `old-conflict-copy-jumps-into-the-name` |
+| P10, P52, P68 | **Broken** | `bystanders-fsync-publishes-half-a-transaction`, `idle-connection-lets-half-a-copy-take-the-name` |
+| P18, P68 | **Broken** | `far-reader-strands-a-databases-log`, first seen in Sq (`evidence/db6.*`) |
+| P26, P166 | **Broken** | `opening-a-database-outruns-its-commit`, a race |
+| P3, P35 | Held | Sq: 5,600 appends with rotation, 1,800 claims by rename. Record |
+| P4, P5, P11, P13, P16, P19, P21, P57 | Held | Record; P5 in Stories |
+| P14, P17, P53 | Held | Stories: 730 states at a cut-off site, twice; `wait` with open and locked files. Record |
+| P22, P23, P27, P100, P101, P105 | Held | Record, Stories, Sq |
+| P28, P108 | Held once | A whole site put back to a moment with 200 stories half-way, links up |
+| P174 | Held, without systemd | `package.sh`: the real package, in an overlay root with a recording `systemctl`. An upgrade made no call, and the node served on. After a purge the data was unchanged, and served again |
+| P178 | Held in part | `scripts/demo`, its stop and `scripts/package` on Debian 12, with the built program. Not run: the builds, `make check`, `make test`, "Two real sites" |
+| P37, P41, P133 | No new verdict | Not tried |
+
+One database in Sq was corrupted after a stop (`evidence/db4.jsonl`). It fits a bug of SQLite 3.40.1 with `locking_mode=exclusive`, which `sqlites-own-bug.py` shows on a local disk.

@@ -51,7 +51,14 @@ impl Pass {
             (it.inode, it.mtime, &it.attrs) == (thing.inode, thing.mtime, &thing.attrs)
                 && it.inode.changed.is_some()
         });
+        let lost = known.as_ref().and_then(|it| self.lost.get(&it.body.bytes_apart()?));
+        if lost.is_some() && !self.applies() {
+            return Err(
+                io::Error::other("the site has lost its bytes, which a pass brings over again").into()
+            );
+        }
         let mends = match known.as_ref().filter(|_| self.applies()) {
+            Some(_) if lost.is_some() => true,
             Some(known) => self
                 .shown(known)?
                 .is_some_and(|it| it.body == known.body && needs_mending(&self.site, &it.body)),
@@ -63,8 +70,11 @@ impl Pass {
         thing.twin = known.as_ref().and_then(|it| it.twin.clone());
         let saved = self.read(&mut thing, known.as_ref(), is_untouched, handle)?;
         if let Some(saved) = saved.as_ref().filter(|_| mends) {
-            tokio::runtime::Handle::current()
-                .block_on(self.site.secure_all(&[saved.content], Purpose::Save))?;
+            let runtime = tokio::runtime::Handle::current();
+            runtime.block_on(self.site.secure_all(&[saved.content], Purpose::Save))?;
+            if let Some(versions) = self.lost.get(&saved.content) {
+                runtime.block_on(self.site.land(versions)).map_err(io::Error::other)?;
+            }
         }
         let shown = self.shown(known.as_ref().unwrap_or(&thing))?;
         let is_edited = known.as_ref().is_none_or(|it| it.body != thing.body);

@@ -11,11 +11,11 @@ mod opening;
 mod steps;
 mod walk;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 
-use hawser_model::{Attrs, Name};
+use hawser_model::{Attrs, Content, Name, Seen};
 use hawser_site::Site;
 use hawser_tree::Ino;
 use serde::{Deserialize, Serialize};
@@ -82,6 +82,8 @@ struct Pass {
     /// In a dry run: what would have been removed or moved from its place by now.
     gone: HashSet<Ino>,
     openings: Openings,
+    /// The site's own saves whose bytes it has lost. They are not shown, though nobody has replaced them.
+    lost: HashMap<Content, Vec<Seen>>,
     caller: mpsc::Sender<Message>,
 }
 
@@ -101,8 +103,23 @@ pub async fn mirror<F: Future<Output = HashSet<Ino>>>(
         let source = walk::Source::open(&mirror.source, &data)?;
         let (memory, above) = (Memory::open(&data, &mirror)?, Attrs::new(0o755, owner.0, owner.1));
         let (ledger, queue, moved, gone, openings) = Default::default();
-        let mut pass =
-            Pass { site: own_site, mirror, above, memory, ledger, queue, moved, gone, openings, caller };
+        let mut lost = HashMap::<_, Vec<_>>::new();
+        for (want, _) in own_site.view().tree().own_lost_saves() {
+            lost.entry(want.content).or_default().push(want.seen);
+        }
+        let mut pass = Pass {
+            site: own_site,
+            mirror,
+            above,
+            memory,
+            ledger,
+            queue,
+            moved,
+            gone,
+            openings,
+            lost,
+            caller,
+        };
         let outcome = walk::walk(&source, &mut pass).and(pass.memory.sync());
         let _ = pass.caller.blocking_send(Message::Progress(pass.ledger.close()));
         outcome
