@@ -54,7 +54,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
-- [temporary-files-make-restore-revive-old-deletes](temporary-files-make-restore-revive-old-deletes.md): `restore` of a folder in which temporary files came and went also brings back what was deleted long before
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
@@ -779,6 +778,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sweep-destroys-what-is-under-an-unreadable-list](sweep-destroys-what-is-under-an-unreadable-list.md): A sweep deleted the chunks under a list that it could not read
 - [synced-record-is-taken-back](synced-record-is-taken-back.md): A record that had been synced was only in a copy after an idle writer's node died
 - [takeover-drops-commits-within-reach](takeover-drops-commits-within-reach.md): A new primary began to commit before it had adopted a linked site's longer log
+- [temporary-files-make-restore-revive-old-deletes](temporary-files-make-restore-revive-old-deletes.md): `restore` of a folder in which temporary files came and went also brings back what was deleted long before
 - [third-node-gives-up-its-turn](third-node-gives-up-its-turn.md): A program gave up on a database although the nodes were taking turns
 - [three-jobs-overwriting-leave-copies](three-jobs-overwriting-leave-copies.md): Jobs that each overwrite a whole file leave conflict copies
 - [torn-journal-block-stops-lone-node](torn-journal-block-stops-lone-node.md): After a power cut a site's only node never starts again

@@ -40,11 +40,16 @@ pub(super) enum Line {
 impl Line {
     /// Where the user who removed `last` began to empty it. `dirs` are all that have had its path.
     pub fn before_removal(view: &View, dirs: &[ObjectId], last: &Remains) -> Self {
-        let (mut dirs, mut deletes) = (dirs.to_vec(), BTreeSet::new());
+        let (mut dirs, mut deletes) = (dirs.to_vec(), BTreeMap::new());
         while let Some(dir) = dirs.pop() {
             for remains in view.restorable(dir, None) {
                 let is_theirs = (remains.by.site, remains.by.uid) == (last.by.site, last.by.uid);
-                deletes.extend(is_theirs.then(|| (removed_at(&remains), remains.by.seconds)));
+                if is_theirs {
+                    let head = &remains.branch.head;
+                    let made = if head.depth == 0 { head.lamport } else { Lamport(0) };
+                    let oldest = deletes.entry((removed_at(&remains), remains.by.seconds)).or_insert(made);
+                    *oldest = made.min(*oldest);
+                }
                 dirs.extend(is_directory(&remains).then_some(remains.seen.object));
             }
         }
@@ -63,14 +68,19 @@ impl Line {
     }
 }
 
-fn start_of_run(deletes: &BTreeSet<(Lamport, i64)>, mut start: (Lamport, i64)) -> Lamport {
-    for earlier in deletes.range(..start).rev() {
-        if start.1.saturating_sub(earlier.1) > PAUSE_SECONDS {
+/// Each of the `deletes` comes with when the oldest thing that it removed was made. What has come and gone during a pause does not shorten it.
+fn start_of_run(deletes: &BTreeMap<(Lamport, i64), Lamport>, end: (Lamport, i64)) -> Lamport {
+    let (mut start, mut steps) = (end.0, Vec::new());
+    for (&(entry, seconds), &made) in deletes.range(..end).rev() {
+        while steps.pop_if(|(_, made)| *made >= entry).is_some() {}
+        let next = steps.last().map_or(end.1, |(seconds, _)| *seconds);
+        if next.saturating_sub(seconds) > PAUSE_SECONDS {
             break;
         }
-        start = *earlier;
+        steps.push((seconds, made));
+        start = entry;
     }
-    start.0
+    start
 }
 
 /// What there is to do in one directory.
@@ -324,11 +334,22 @@ mod tests {
     #[test]
     fn a_removal_reaches_back_to_the_last_long_pause_even_if_the_clock_was_set_back() {
         let start = |seconds: &[i64], end: (u64, i64)| {
-            let deletes = (1..).map(Lamport).zip(seconds.iter().copied()).collect();
+            let deletes =
+                (1..).map(Lamport).zip(seconds.iter().copied()).map(|it| (it, Lamport(0))).collect();
             start_of_run(&deletes, (Lamport(end.0), end.1)).0
         };
         assert_eq!(start(&[10, 500, 550, 610, 611, 612, 900], (6, 612)), 2);
         assert_eq!(start(&[10, 500, 550, 610, 611, 800, 900], (6, 800)), 6);
         assert_eq!(start(&[10, 5000, 5001, 1400], (4, 1400)), 2);
+    }
+
+    #[test]
+    fn a_file_that_came_and_went_in_a_pause_does_not_shorten_it() {
+        let start = |made| {
+            let deletes = [(2, 0, 1), (4, 40, made), (5, 80, 1)];
+            let deletes = deletes.map(|(entry, seconds, made)| ((Lamport(entry), seconds), Lamport(made)));
+            start_of_run(&deletes.into(), (Lamport(6), 80)).0
+        };
+        assert_eq!([1, 3, 4].map(start), [2, 4, 4]);
     }
 }
