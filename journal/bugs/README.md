@@ -24,7 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (32)
+## Open, and not reached (30)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
@@ -44,7 +44,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [replaced-file-leaves-directory-its-old-date](replaced-file-leaves-directory-its-old-date.md): At other sites, a directory whose date was once set keeps it when a file in it is replaced
 - [restore-after-undelete-returns-file-to-former-owner](restore-after-undelete-returns-file-to-former-owner.md): Once a file has been deleted and restored, `restore --version` gives it back to a former owner
 - [restore-drops-open-databases-transactions](restore-drops-open-databases-transactions.md): Restoring a database that was deleted while open leaves out the last commits in its log, and succeeds
-- [restore-gives-name-to-file-that-was-replaced](restore-gives-name-to-file-that-was-replaced.md): After a file is moved over another and deleted at once, `restore` brings back the one that it replaced
 - [restore-leaves-out-rotated-file](restore-leaves-out-rotated-file.md): `restore` of a folder leaves out, in silence, a file that was rotated into it just before its delete
 - [restore-to-a-time-leaves-out-open-log](restore-to-a-time-leaves-out-open-log.md): `restore --at` leaves out, in silence, a log that was open then and has been deleted
 - [restored-folder-moves-away-from-its-quota](restored-folder-moves-away-from-its-quota.md): A restored folder that is moved leaves its quota behind
@@ -58,7 +57,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (772)
+## Fixed (774)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -589,6 +588,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-drops-original-of-conflict](restore-drops-original-of-conflict.md): Restoring a directory brought back a conflict copy without its original
 - [restore-follows-wrong-clock](restore-follows-wrong-clock.md): A wrong clock made `restore` choose an older file of that name
 - [restore-gives-file-back-to-former-owner](restore-gives-file-back-to-former-owner.md): When root restores an earlier version, the file goes back to a user from whom it has been taken
+- [restore-gives-name-to-file-that-was-replaced](restore-gives-name-to-file-that-was-replaced.md): After a file is moved over another and deleted at once, `restore` brings back the one that it replaced
 - [restore-gives-revoked-rights-back](restore-gives-revoked-rights-back.md): A restore gives a revoked right back
 - [restore-into-another-users-place](restore-into-another-users-place.md): `restore` put private files into another user's directory of the same name
 - [restore-leaves-out-file-just-moved-in](restore-leaves-out-file-just-moved-in.md): `restore` of a folder leaves out, in silence, a file that was moved in just before its delete

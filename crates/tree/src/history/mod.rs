@@ -118,7 +118,11 @@ impl Index {
 impl Remains {
     /// Sorts what was deleted later after what was deleted earlier, whatever the clocks said.
     pub fn order(&self) -> impl Ord + use<> {
-        (self.branch.removal().map(|removal| removal.lamport), self.branch.head.lamport)
+        let Branch { arrival, head, pinned_from, .. } = &self.branch;
+        let removed = self.branch.removal().map(|removal| removal.lamport);
+        // The entry that brought it there has first removed whatever had the name.
+        let has_just_come = pinned_from.is_none() && removed == Some(arrival.lamport);
+        (removed, has_just_come, head.lamport)
     }
 
     /// Whether it is a save that another replaced before it was logged. That is an old version, which nobody has deleted.

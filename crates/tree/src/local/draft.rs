@@ -416,6 +416,8 @@ impl Tree<'_> {
 
     /// Keeps a removal out of another user's entry, by sealing what the call would join. Who removed a file decides how long
     /// a full disk keeps it. For example, Carol moves a log of root's over Alice's drawing, and root then saves that log.
+    ///
+    /// Likewise for two removals from one name, of which a single entry would not say which came last.
     pub(super) fn keep_removal_apart(&mut self, uid: u32, call: &Call, journal: &mut dyn Journal) {
         let view = self.view();
         let file = match call {
@@ -424,8 +426,15 @@ impl Tree<'_> {
             Call::Save(Save { ino, .. }) | Call::Release { ino, .. } => view.stat(*ino),
             _ => return,
         };
-        let Some(id) = file.ok().and_then(|file| view.decoded(file.seen.object).draft()) else { return };
-        let Some(draft) = view.draft(id).filter(|it| it.uid != uid && !it.is_stuck) else { return };
+        let Ok(file) = file else { return };
+        let Some(id) = view.decoded(file.seen.object).draft() else { return };
+        let is_removed = |left: &ObjectId| view.inodes_of(*left).is_empty();
+        let is_second = matches!(call, Call::Unlink(..))
+            && !file.is_copy
+            && view.vacated_by(file.place.parent, &file.place.name).iter().any(is_removed);
+        let Some(draft) = view.draft(id).filter(|it| (it.uid != uid || is_second) && !it.is_stuck) else {
+            return;
+        };
         let sketches = draft.objects.iter().filter_map(|object| view.record(*object).sketch);
         let slots = Vec::from_iter(sketches.flat_map(|it| it.slots));
         let has_removal = slots.iter().any(|slot| slot.shown_before().is_some() && slot.now.is_none());
