@@ -144,6 +144,7 @@ impl Entry {
             | Action::Reinstate
             | Action::SavedAt(_)
             | Action::SavedBy(_)
+            | Action::Backdate { .. }
             | Action::CopiedBack
             | Action::NoteLoss { .. }
             | Action::Stored

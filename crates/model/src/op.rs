@@ -151,6 +151,13 @@ pub enum Action {
     Absent(Absence),
     /// The version, made by this entry, was saved by this user and not by the entry's.
     SavedBy(u32),
+    /// The file, made by this entry, was shown at its site before the entry's date. Both are in seconds since 1970.
+    Backdate {
+        /// When it came to its place.
+        came: i64,
+        /// When it got these bytes.
+        saved: i64,
+    },
 }
 
 /// What an [`Action::Absent`] says. Each says more than the one before.

@@ -22,6 +22,8 @@ impl Level {
     pub const GROUP_FOLDERS: Self = Self(3);
     /// Adds the call by which an append goes to a site's own side of a conflict.
     pub const OWN_SIDES: Self = Self(3);
+    /// Adds [`crate::Action::Backdate`].
+    pub const BACKDATING: Self = Self(3);
     /// Adds [`crate::AttrChange::ModeOfList`].
     pub const MODES_OF_LISTS: Self = Self(3);
 }

@@ -39,6 +39,8 @@ pub(crate) struct Change {
 pub(crate) enum What {
     Made,
     Saved(VersionId),
+    /// It was there already, and the log has none of its earlier bytes.
+    SavedWhileOpen,
     Moved {
         from: Place,
         to: Place,
@@ -77,9 +79,21 @@ impl Changes {
 
         let (mut list, mut beneath, commit_of) = (Vec::new(), HashMap::new(), log.commit_numbers());
         for (entry, time) in entries().take_while(|_| !holders.is_empty()) {
+            let early = Vec::from_iter(Early::all_in(&entry, since));
             for (index, op) in entry.ops.iter().enumerate() {
                 let id = op.seen.object;
                 let Some(what) = What::of(log, &entry, index) else { continue };
+                let what = match (&op.action, early.iter().find(|it| it.seen == op.seen)) {
+                    (Action::Create { .. }, Some(file)) if file.had_its_bytes => continue,
+                    (Action::Create { .. }, Some(_)) => What::SavedWhileOpen,
+                    // That version had been saved over by then.
+                    (Action::Delete { from }, None)
+                        if early.iter().any(|it| it.had_its_bytes && it.place == from) =>
+                    {
+                        continue;
+                    }
+                    _ => what,
+                };
                 let Some(object) = view.object(id) else { continue };
                 let mut parents =
                     object.branches.iter().map(|it| it.place.parent).chain(departures.parents(id));
@@ -114,6 +128,25 @@ impl Changes {
             Some(earliest) if since < earliest => Err(Error::TooEarly(earliest)),
             _ => Self::read(log, view, path, since, now),
         }
+    }
+}
+
+/// A deleted file that was in its place at some time, though the log has it only from a later entry.
+struct Early<'a> {
+    seen: Seen,
+    place: &'a Place,
+    had_its_bytes: bool,
+}
+
+impl<'a> Early<'a> {
+    fn all_in(entry: &'a Entry, time: Time) -> impl Iterator<Item = Self> {
+        let second = time.parts().0;
+        entry.ops.iter().filter_map(move |op| {
+            let Action::Backdate { came, saved } = op.action else { return None };
+            let last = entry.ops.iter().rfind(|it| it.seen == op.seen)?;
+            let Action::Delete { from: place } = &last.action else { return None };
+            (came <= second).then_some(Self { seen: op.seen, place, had_its_bytes: saved <= second })
+        })
     }
 }
 

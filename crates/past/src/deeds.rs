@@ -86,7 +86,7 @@ impl Teller<'_> {
         path.iter().chain(&path_after).find(|path| is_asked(path))?;
         let verb = match &change.what {
             What::Made => Verb::Created,
-            What::Saved(_) => Verb::Saved,
+            What::Saved(_) | What::SavedWhileOpen => Verb::Saved,
             What::Moved { .. } if before.place == after.place => return None,
             What::Moved { .. } => Verb::Moved(path_after),
             What::Pinned { .. } => return None,

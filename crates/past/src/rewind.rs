@@ -210,7 +210,9 @@ impl Rewound {
                 self.kept_fields.retain(|kept| !fields.iter().any(|it| it.is_of_same_field(kept)));
                 self.kept_fields.extend_from_slice(fields);
             }
-            What::Made | What::Saved(_) | What::Moved { .. } => self.has_moved_on = true,
+            What::Made | What::Saved(_) | What::SavedWhileOpen | What::Moved { .. } => {
+                self.has_moved_on = true
+            }
             What::Attributes(None) | What::Pinned { .. } => {}
         }
     }
@@ -219,6 +221,7 @@ impl Rewound {
         let state = &mut self.state;
         match &change.what {
             What::Made => state.exists &= self.has_kept_change,
+            What::SavedWhileOpen => self.has_forgotten_version = true,
             What::Deleted => state.exists |= !self.stays_deleted,
             // Otherwise the move has lost to another, or a later one is kept.
             What::Moved { from, to } | What::Pinned { from, to } if state.place == *to => {

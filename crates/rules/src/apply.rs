@@ -272,13 +272,18 @@ pub fn apply(
             branch.trail.iter_mut().for_each(|trail| trail.has_strayed = false);
             Ok(Outcome::Applied)
         }
-        Action::SavedBy(uid) => {
-            let Arrival { origin, lamport, .. } = context.arrival;
+        Action::SavedBy(_) | Action::Backdate { .. }
             if (branch.head.id, branch.head.id.origin, branch.head.lamport)
-                == (op.seen.version, origin, lamport)
-            {
-                branch.head.by.uid = *uid;
-            }
+                != (op.seen.version, context.arrival.origin, context.arrival.lamport) =>
+        {
+            Ok(Outcome::Applied)
+        }
+        Action::SavedBy(uid) => {
+            branch.head.by.uid = *uid;
+            Ok(Outcome::Applied)
+        }
+        Action::Backdate { saved, .. } => {
+            branch.head.by.seconds = context.arrival.by.seconds.min(*saved.max(&0));
             Ok(Outcome::Applied)
         }
         Action::Claim { apart } => {

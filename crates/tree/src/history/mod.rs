@@ -21,6 +21,9 @@ use crate::{Ino, Tree, View};
 /// The most versions of one file that are listed. The oldest are left out.
 pub const MAX_VERSIONS: usize = 10_000;
 
+/// A save that waits no longer than this, in seconds, is dated by its entry.
+pub(crate) const FLEETING_S: i64 = 2;
+
 const READ: u16 = 0o4;
 const WRITE: u16 = 0o2;
 const SEARCH: u16 = 0o1;

@@ -307,8 +307,12 @@ impl<'t, 'a> Edit<'t, 'a> {
             {
                 (hold.public, hold.public_attrs) = (Some((last.body, last.mtime)), Some(last.attrs));
             }
-            *self.face(*slot) =
-                Face { body, mtime, attrs, author: self.by, saved_at: DRAFT, apart: false, ..face };
+            // Each child that has inherited an open file saves it again, with nothing new.
+            let is_repeat =
+                face.saved_at == DRAFT && hold.is_some() && (&body, mtime) == (&face.body, face.mtime);
+            let author =
+                Stamp { seconds: if is_repeat { face.author.seconds } else { self.by.seconds }, ..self.by };
+            *self.face(*slot) = Face { body, mtime, attrs, author, saved_at: DRAFT, apart: false, ..face };
             self.slot(*slot).hold = hold;
         }
         self.claim(dir, slots);

@@ -3,11 +3,12 @@
 //! **They reach the history, and no other site ever shows them.** Each is logged as a file of its own, which one entry both
 //! makes and removes. Nobody has seen that file, so no concurrent change can bring it back, and it may be half-written.
 
-use hawser_model::{Action, ObjectId, Op, Place, Seen};
+use hawser_model::{Action, Level, ObjectId, Op, Place, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::edit::Edit;
-use super::sketch::{LastClose, Slot};
+use super::sketch::{Before, LastClose, Slot};
+use crate::history::FLEETING_S;
 use crate::shown::face::Face;
 use crate::{
     Call, Companion, Fate, Item, Overwrites, RenameMode, Tree, UNFINISHED_XATTR, View, is_lock_name,
@@ -40,7 +41,11 @@ impl View<'_> {
         let record = self.decoded(file.seen.object);
         let mut slots = record.sketch.as_ref().filter(|it| it.draft.is_some())?.slots.iter();
         let slot = slots.find(|slot| slot.now.as_ref().is_some_and(|now| now.seen == file.seen))?;
-        let face = self.as_last_saved(slot)?;
+        let mut face = self.as_last_saved(slot)?;
+        if slot.before != Before::New {
+            // Until this save, the version in the log stands for the file.
+            face.arrival.by.seconds = face.arrival.by.seconds.max(face.author.seconds);
+        }
         let is_companion = Companion::of(&face.place.name).is_some()
             && (slot.hold.is_some() || self.database_of(&face.place).is_some());
         let is_work = face.body.bytes_apart().is_some() && !is_companion && !is_lock_name(&face.place.name);
@@ -112,11 +117,15 @@ impl Slot {
 impl Tree<'_> {
     /// The operations by which an entry of its remover's puts a save into the history, as deleted or else as saved over.
     pub(super) fn bury(&mut self, last: LastSave, is_deleted: bool) -> Vec<Op> {
-        let Face { place, pinned_from, body, mtime, attrs, author, .. } = last.face;
+        let Face { place, pinned_from, body, mtime, attrs, author, arrival, .. } = last.face;
         let place = Place { name: pinned_from.unwrap_or(place.name), ..place };
+        let (came, saved) = (arrival.by.seconds, author.seconds);
+        let is_late =
+            came.min(saved) < self.entry_date() - FLEETING_S && self.view().level() >= Level::BACKDATING;
         let actions = [
             Some(Action::Create { place: place.clone(), body, mtime, attrs }),
             (author.uid != last.remover).then_some(Action::SavedBy(author.uid)),
+            is_late.then_some(Action::Backdate { came, saved }),
             last.concealment,
             Some(if is_deleted { Action::Delete { from: place } } else { Action::Absorb }),
         ];

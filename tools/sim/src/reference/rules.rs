@@ -216,6 +216,13 @@ impl Reference {
                 }
                 Rule::Create
             }
+            Action::Backdate { saved, .. } => {
+                let made = &mut self.versions.get_mut(&seen.version).expect("found above").made;
+                if line.head == seen.version && (made.site, made.lamport) == (deed.site, deed.lamport) {
+                    made.time = deed.time.min(hawser_model::Time::from_parts(*saved.max(&0), 0));
+                }
+                Rule::Create
+            }
             Action::Forget => self.forget(*seen),
             Action::Lack { .. } => Rule::Lack,
             Action::Abandon => {
