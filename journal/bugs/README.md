@@ -24,7 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (29)
+## Open, and not reached (27)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
@@ -47,7 +47,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-leaves-out-rotated-file](restore-leaves-out-rotated-file.md): `restore` of a folder leaves out, in silence, a file that was rotated into it just before its delete
 - [restored-folder-moves-away-from-its-quota](restored-folder-moves-away-from-its-quota.md): A restored folder that is moved leaves its quota behind
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
-- [scratch-drawings-raise-destruction](scratch-drawings-raise-destruction.md): Hundreds of short-lived scratch drawings raise a false `destruction` alarm
 - [setfacl-drops-another-sites-set-group-id](setfacl-drops-another-sites-set-group-id.md): `setfacl` undoes, with no record, bits that another site has added to the mode
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
@@ -56,7 +55,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (774)
+## Fixed (775)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -688,6 +687,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [saved-copy-takes-originals-name](saved-copy-takes-originals-name.md): A file that was saved under the name of a conflict copy which had just been renamed took the original's name
 - [saves-to-displaced-file-vanish](saves-to-displaced-file-vanish.md): Saves to a file that had become a conflict copy went nowhere
 - [saves-to-open-log-never-reach-history](saves-to-open-log-never-reach-history.md): Lines saved to a file that a job holds open never reach the history, so a delete loses them
+- [scratch-drawings-raise-destruction](scratch-drawings-raise-destruction.md): Hundreds of short-lived scratch drawings raise a false `destruction` alarm
 - [script-with-mktemp-leaves-no-copy](script-with-mktemp-leaves-no-copy.md): A stale script left no copy if `mktemp` had created the file that it wrote
 - [second-git-gc-takes-vessels-own-commits](second-git-gc-takes-vessels-own-commits.md): After a second `git gc` ashore, a vessel's repository has no commits until the second pack has arrived
 - [second-lone-disk-runs-as-twin](second-lone-disk-runs-as-twin.md): A disk from a site's second time with one node ran as a twin

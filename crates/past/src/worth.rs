@@ -1,7 +1,7 @@
 //! A guess at whether a version that has been saved over or deleted was somebody's work. It only ever decides on an alarm.
 
 use hawser_model::{Name, ObjectId, Seen};
-use hawser_tree::{MAX_DEPTH, Stamp, View};
+use hawser_tree::{MAX_DEPTH, Stamp, View, is_fleeting};
 
 /// What builds and programs make for themselves.
 const SCRATCH_DIRECTORIES: &str = ".cache .git .svn .venv __pycache__ cmakefiles node_modules";
@@ -36,7 +36,8 @@ pub(crate) fn work(view: &View, ended: Seen, by: Stamp) -> Option<Work> {
     let is_under = |list| dir.iter().any(|name| is_in(list, name.as_bytes()));
     let is_settled = saved.uid != by.uid
         || by.seconds.saturating_sub(saved.seconds.min(old.version.mtime.parts().0)) > SETTLED_AFTER_S;
-    let is_work = !is_under(SCRATCH_DIRECTORIES)
+    let is_work = !is_fleeting(branch)
+        && !is_under(SCRATCH_DIRECTORIES)
         && (has_extension(DOCUMENT_EXTENSIONS)
             || is_settled && !has_extension(SCRATCH_EXTENSIONS) && !is_under(BUILD_DIRECTORIES));
 

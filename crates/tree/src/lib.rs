@@ -28,7 +28,7 @@ pub use hawser_rules::{
     Version,
 };
 pub use header::{Digest, Totals};
-pub use history::{MAX_VERSIONS, PastVersion, Reader, Remains, Standing};
+pub use history::{MAX_VERSIONS, PastVersion, Reader, Remains, Standing, is_fleeting};
 pub use levels::level;
 pub use local::call::{
     At, Basis, Call, CallError, Event, Fate, Ino, LastSaves, LastShown, Manner, NO_NODE, Overwrites, Remover,

@@ -118,6 +118,15 @@ impl Index {
     }
 }
 
+/// Whether a file went as soon as it was saved, before any other site was told of it. It can be restored like any other.
+/// But programs make such files in any number, so its removal is no sign of harm.
+pub fn is_fleeting(branch: &Branch) -> bool {
+    matches!(Index::of(branch), Index::OnlyHistory)
+        && branch
+            .dismissed
+            .is_some_and(|it| it.by.seconds.saturating_sub(branch.head.by.seconds) <= FLEETING_S)
+}
+
 impl Remains {
     /// Sorts what was deleted later after what was deleted earlier, whatever the clocks said.
     pub fn order(&self) -> impl Ord + use<> {
