@@ -49,13 +49,12 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
 - [setfacl-drops-another-sites-set-group-id](setfacl-drops-another-sites-set-group-id.md): `setfacl` undoes, with no record, bits that another site has added to the mode
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
-- [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (775)
+## Fixed (776)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -734,6 +733,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [slow-sweep-refuses-save](slow-sweep-refuses-save.md): A full disk refused a save while room was on its way back
 - [smb-big-directory](smb-big-directory.md): A folder of 100,000 files cannot be listed through Samba
 - [sparse-file-stops-rescue](sparse-file-stops-rescue.md): A sparse file filled the disk that a rescue wrote to
+- [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [sqlite-gives-up-on-the-index-too-soon](sqlite-gives-up-on-the-index-too-soon.md): SQLite gave up on a database that another node had open for over ten seconds
 - [sqlite-journal-reader-undoes-commits](sqlite-journal-reader-undoes-commits.md): A `SELECT` at another site rolled a committed transaction back
 - [sqlite-retries-outlast-their-timeout](sqlite-retries-outlast-their-timeout.md): On a busy machine an SQLite statement with a timeout of 1 s waited for over 10 s
