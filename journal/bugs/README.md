@@ -24,7 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (27)
+## Open, and not reached (26)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
@@ -44,7 +44,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [replaced-file-leaves-directory-its-old-date](replaced-file-leaves-directory-its-old-date.md): At other sites, a directory whose date was once set keeps it when a file in it is replaced
 - [restore-after-undelete-returns-file-to-former-owner](restore-after-undelete-returns-file-to-former-owner.md): Once a file has been deleted and restored, `restore --version` gives it back to a former owner
 - [restore-drops-open-databases-transactions](restore-drops-open-databases-transactions.md): Restoring a database that was deleted while open leaves out the last commits in its log, and succeeds
-- [restore-leaves-out-rotated-file](restore-leaves-out-rotated-file.md): `restore` of a folder leaves out, in silence, a file that was rotated into it just before its delete
 - [restored-folder-moves-away-from-its-quota](restored-folder-moves-away-from-its-quota.md): A restored folder that is moved leaves its quota behind
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
 - [setfacl-drops-another-sites-set-group-id](setfacl-drops-another-sites-set-group-id.md): `setfacl` undoes, with no record, bits that another site has added to the mode
@@ -54,7 +53,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (776)
+## Fixed (777)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -592,6 +591,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-leaves-out-live-database-log](restore-leaves-out-live-database-log.md): A restore left out a log that its database needed
 - [restore-leaves-out-log-copied-a-second-earlier](restore-leaves-out-log-copied-a-second-earlier.md): A restore leaves out a log that was copied in some time before its database
 - [restore-leaves-out-log-that-was-copied-first](restore-leaves-out-log-that-was-copied-first.md): A restore leaves out a log that was copied in just before its database
+- [restore-leaves-out-rotated-file](restore-leaves-out-rotated-file.md): `restore` of a folder leaves out, in silence, a file that was rotated into it just before its delete
 - [restore-locks-team-out-in-silence](restore-locks-team-out-in-silence.md): A restore locks the team out of a file in silence
 - [restore-merges-private-directory](restore-merges-private-directory.md): `restore` merged a private directory into an open one of the same name
 - [restore-overwrites-running-program](restore-overwrites-running-program.md): `restore --version` overwrites a program that is running

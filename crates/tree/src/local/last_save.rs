@@ -14,7 +14,7 @@ use crate::{
     Call, Companion, Fate, Item, Overwrites, RenameMode, Tree, UNFINISHED_XATTR, View, is_lock_name,
 };
 
-/// A file as it was last saved, which the log lacks.
+/// A file as it was last saved, which the log lacks, or has only in another directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LastSave {
     face: Face,
@@ -49,7 +49,8 @@ impl View<'_> {
         let is_companion = Companion::of(&face.place.name).is_some()
             && (slot.hold.is_some() || self.database_of(&face.place).is_some());
         let is_work = face.body.bytes_apart().is_some() && !is_companion && !is_lock_name(&face.place.name);
-        (is_work && slot.shown_before().is_none_or(|before| before.body != face.body)).then(|| LastSave {
+        let differs = |before: &Face| (&before.body, before.place.parent) != (&face.body, face.place.parent);
+        (is_work && slot.shown_before().is_none_or(differs)).then(|| LastSave {
             concealment: self.concealment(&face).map(|op| op.action),
             face,
             remover,
@@ -86,27 +87,42 @@ impl Edit<'_, '_> {
             if self.tree.view().draft(id).is_some_and(|draft| !draft.last_saves.iter().all(awaits_delete)) {
                 let mut draft = self.tree.take_draft(id);
                 for earlier in draft.last_saves.extract_if(.., |it| !awaits_delete(it)) {
-                    self.first.extend(self.tree.bury(LastSave { remover: self.by.uid, ..earlier }, false));
+                    let is_deleted = slots()
+                        .flat_map(|slot| &slot.now)
+                        .all(|it| it.place.parent != earlier.face.place.parent);
+                    self.first
+                        .extend(self.tree.bury(LastSave { remover: self.by.uid, ..earlier }, is_deleted));
                 }
                 self.tree.put_draft(id, &draft);
             }
         }
         // A conflict copy may have the bytes now, and those of a backup are an old version already.
+        // But a directory is restored with what was deleted from it.
         let faces = || slots().flat_map(|slot| slot.now.iter().chain(slot.shown_before()));
-        match last.filter(|last| faces().all(|face| face.body != last.face.body)) {
+        let is_deleted = matches!(call, Call::Unlink(..));
+        let is_kept = |last: &Face| {
+            faces().any(|it| it.body == last.body && (!is_deleted || it.place.parent == last.place.parent))
+        };
+        match last.filter(|last| !is_kept(&last.face)) {
             Some(last) if awaits_delete(&last) => {
                 let id = self.tree.view().decoded(last.face.seen.object).draft().expect("it was in a draft");
                 let mut draft = self.tree.take_draft(id);
                 draft.last_saves.push(last);
                 self.tree.put_draft(id, &draft);
             }
-            Some(last) => self.first.extend(self.tree.bury(last, matches!(call, Call::Unlink(..)))),
+            Some(last) => self.first.extend(self.tree.bury(last, is_deleted)),
             None => {}
         }
     }
 }
 
 impl Slot {
+    /// Whether its own move and delete say all that `last` would.
+    pub(super) fn tells_of(&self, last: &LastSave) -> bool {
+        self.moved_before_removal().is_some_and(|it| it.place == last.face.place)
+            && self.shown_before().is_some_and(|it| it.body == last.face.body)
+    }
+
     /// If so, it keeps those bytes at the site.
     pub(super) fn was_deleted_with(&self, last: &LastSave) -> bool {
         let mut faces = self.vacancies.iter().flat_map(|left| left.whole.iter().chain([&left.face]));

@@ -24,7 +24,7 @@ pub const MAX_BACKDATING_S: i64 = 60;
 
 impl Slot {
     /// The file as it was when it was removed, if it had been moved first, and not just out of a program's way.
-    fn moved_before_removal(&self) -> Option<&Face> {
+    pub(super) fn moved_before_removal(&self) -> Option<&Face> {
         let (before, last) = (self.shown_before()?, &self.vacancies.last()?.face);
         let (from, to) = (&before.place, &last.place);
         let is_passing = from.name != to.name
@@ -149,7 +149,7 @@ impl Tree<'_> {
         let by_another =
             |slot: &Slot| Some((slot.shown_before()?.seen, slot.remover.filter(|remover| *remover != uid)?));
         let mut others = Vec::from_iter(deleted.filter_map(by_another));
-        for last in last_saves {
+        for last in last_saves.into_iter().filter(|last| !slots.clone().any(|slot| slot.tells_of(last))) {
             let (remover, is_deleted) =
                 (last.remover, slots.clone().any(|slot| slot.was_deleted_with(&last)));
             let buried = self.bury(last, is_deleted);
