@@ -11,7 +11,7 @@ mod choice;
 mod steps;
 pub(crate) mod to_time;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use hawser_content::Purpose;
@@ -138,11 +138,14 @@ impl Restorer<'_> {
                 // It stays out of a directory that merely has the name of the one that it was deleted from.
                 let parent = parent.filter(|it| shown.is_none() || it.path != path[..path.len() - 1]);
                 let Some(parent) = parent else {
-                    return self.replace(shown.as_ref().ok_or("it has just changed")?, past).await;
+                    return self.replace(spot, past).await;
                 };
                 let (PastVersion { version, attrs, .. }, name) = (past, path[path.len() - 1].clone());
                 let had = attrs.clone();
                 let attrs = self.read(|view| view.attrs_for_restore(&version, attrs, parent.dir.seen.object));
+                let last =
+                    spot.deleted.iter().find(|it| !is_directory(it)).map_or(&had, |it| &it.branch.attrs);
+                let attrs = self.undoing_no_chown(spot, attrs, last, version.lamport);
                 (Imported { name, body: version.body, mtime: version.mtime, attrs }, had, parent)
             }
             (_, Some(shown), _) if !shown.body.is_directory() => {
@@ -202,9 +205,10 @@ impl Restorer<'_> {
     /// Saves an old version over the one shown.
     async fn replace(
         &mut self,
-        shown: &Item,
+        spot: &Spot,
         PastVersion { version, attrs, .. }: PastVersion,
     ) -> Result<(), String> {
+        let shown = spot.shown.as_ref().ok_or("it has just changed")?;
         let (at, is_open) = self.read(|view| (view.locate(shown.ino), view.is_being_written(shown.ino)));
         let at = at.filter(|_| !shown.body.is_directory()).ok_or("a directory has its name")?;
         if is_open || self.node.being_written().await.contains(&shown.ino) {
@@ -242,9 +246,7 @@ impl Restorer<'_> {
         } else {
             let dir = self.read(|view| view.stat(at.dir)).map_err(|error| error.to_string())?;
             let are_files = matches!((&shown.body, &version.body), (Body::File(_), Body::File(_)));
-            let is_taken = attrs.uid != shown.attrs.uid
-                && self.was_given_away(shown.seen.object, attrs.uid, version.lamport);
-            let attrs = if is_taken { without_former_owner(attrs, &shown.attrs) } else { attrs };
+            let attrs = self.undoing_no_chown(spot, attrs, &shown.attrs, version.lamport);
             let attrs = if are_files { within(attrs, &shown.attrs) } else { attrs };
             let thing = Imported { name: at.name.clone(), body: version.body.clone(), mtime, attrs };
             let thing = self.as_callers(&dir, thing)?;
@@ -262,11 +264,20 @@ impl Restorer<'_> {
         Ok(())
     }
 
-    /// Whether `file` has been given to another than its `owner` since then. To replace it with one's own takes nothing from them.
-    fn was_given_away(&self, file: ObjectId, owner: u32, since: Lamport) -> bool {
+    /// The `old` attributes of a version that was `saved` then, for a path whose last file has the `present` ones.
+    /// A restore or a copy makes a file anew, so the `chown` may have been of any that has had the path.
+    fn undoing_no_chown(&self, spot: &Spot, old: Attrs, present: &Attrs, saved: Lamport) -> Attrs {
+        let files = spot.shown.iter().map(|it| it.seen).chain(spot.deleted.iter().map(|it| it.seen));
+        let is_taken = old.uid != present.uid
+            && self.was_given_away(&files.map(|it| it.object).collect(), old.uid, saved);
+        if is_taken { without_former_owner(old, present) } else { old }
+    }
+
+    /// Whether any of `files` has been given to another than `owner` since then. To replace it with one's own takes nothing from them.
+    fn was_given_away(&self, files: &BTreeSet<ObjectId>, owner: u32, since: Lamport) -> bool {
         let is_other = |change: &AttrChange| matches!(change, AttrChange::Uid(uid) if *uid != owner);
         let gives = |entry: &Entry| {
-            entry.ops.iter().filter(|op| op.seen.object == file).any(|op| match &op.action {
+            entry.ops.iter().filter(|op| files.contains(&op.seen.object)).any(|op| match &op.action {
                 Action::SetAttrs(changes) => changes.iter().any(is_other),
                 Action::SetAccess(access) => access.changes.iter().any(is_other),
                 Action::ReplaceAttrs(attrs) => ![owner, entry.uid].contains(&attrs.uid),
