@@ -154,6 +154,11 @@ impl Handle {
         *self.writer.lock()
     }
 
+    /// Whose work its writes are. An NFS server opens files as root, and writes to them as the workstation's user.
+    pub(super) fn author(&self) -> u32 {
+        if self.process.is_some_and(Process::is_nfs_server) { self.writer().uid } else { self.uid }
+    }
+
     pub fn may_write(&self) -> bool {
         self.access.write
     }

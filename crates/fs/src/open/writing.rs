@@ -137,14 +137,14 @@ impl FileSystem {
             state = file.state.lock().await;
         }
         if Change::by(&edit, state.base().size) == Change::Rewritten {
-            self.announce_overwrite(file.ino, &mut state, handle.uid).await;
+            self.announce_overwrite(file.ino, &mut state, handle.author()).await;
         }
         let is_late = self.store_covers_later_save(&state, &edit, was).await;
         let mut staged = self.stage_from(source, handle, &mut state, &edit);
         state.unsaved.iter_mut().for_each(|unsaved| unsaved.overwritten.is_known_to_cover |= is_late);
         let unsaved_bytes = state.unsaved.as_ref().map_or(0, |unsaved| unsaved.stage.room_needed());
         drop(state);
-        let mut room = self.0.site.search_for_room(Some(handle.uid), unsaved_bytes);
+        let mut room = self.0.site.search_for_room(Some(handle.author()), unsaved_bytes);
         while staged == Err(Errno::NOSPC) && room.find().await {
             staged = self.stage_from(source, handle, &mut *file.state.lock().await, &edit);
         }
@@ -201,7 +201,7 @@ impl FileSystem {
         if state.stay.is_none() && unsaved.stage.is_large() {
             state.stay = self.0.site.content().stay();
         }
-        (unsaved.mtime, unsaved.ctime, unsaved.uid) = (now, now, handle.uid);
+        (unsaved.mtime, unsaved.ctime, unsaved.uid) = (now, now, handle.author());
         let appends = matches!(edit, Edit::Append(_));
         if !appends {
             unsaved.basis = unsaved.basis.or(handle.basis.lock().take());
