@@ -174,19 +174,20 @@ impl Wan {
         self.await_versions(incoming, outgoing, |_, _| false, progress).await;
     }
 
-    /// Those of `sites` that see two copies of this one. Neither copy can see the other. Only the primary asks more than the primary.
+    /// Those of `sites` that see two copies of this one. Neither copy can see the other, and nor can a site that lacks a link
+    /// to either. The primary comes first, since it is the one to keep history.
     pub(super) async fn witnesses_of_twin(&self, sites: &[Member], goal: Goal) -> Vec<SiteId> {
         let (me, primary) = (self.0.net.site(), self.0.site.view().tree().primary());
-        let matters =
-            |site: &SiteId| goal == Goal::Committed && *site != me && [me, *site].contains(&primary);
+        let matters = |site: &SiteId| goal == Goal::Committed && *site != me;
         let ask = async |site| {
             tokio::select! {
                 twins = self.report_of::<Vec<SiteId>>(site, Topic::Twins) => twins.contains(&me).then_some(site),
                 () = self.retirement_of(site) => None,
             }
         };
-        let others = sites.iter().map(|site| site.id).filter(matters);
-        join_all(others.map(ask)).await.into_iter().flatten().collect()
+        let mut others = Vec::from_iter(sites.iter().map(|site| site.id).filter(matters));
+        others.sort_by_key(|site| *site != primary);
+        join_all(others.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     /// Whether `site` says now that it has the entries `ours`, and all that they show here.
