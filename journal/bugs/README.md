@@ -24,7 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (23)
+## Open, and not reached (22)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
@@ -41,7 +41,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [repeated-setfacl-undoes-another-sites-chmod](repeated-setfacl-undoes-another-sites-chmod.md): Repeating an earlier `setfacl` undoes another site's `chmod`, and opens the file
 - [replaced-backup-becomes-new-file](replaced-backup-becomes-new-file.md): Replacing a backup within 2 s of deleting and rewriting its document can make it a new file, with no history
 - [replaced-file-leaves-directory-its-old-date](replaced-file-leaves-directory-its-old-date.md): At other sites, a directory whose date was once set keeps it when a file in it is replaced
-- [restore-drops-open-databases-transactions](restore-drops-open-databases-transactions.md): Restoring a database that was deleted while open leaves out the last commits in its log, and succeeds
 - [restored-folder-moves-away-from-its-quota](restored-folder-moves-away-from-its-quota.md): A restored folder that is moved leaves its quota behind
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
 - [setfacl-drops-another-sites-set-group-id](setfacl-drops-another-sites-set-group-id.md): `setfacl` undoes, with no record, bits that another site has added to the mode
@@ -50,7 +49,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (780)
+## Fixed (781)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -580,6 +579,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-after-undelete-returns-file-to-former-owner](restore-after-undelete-returns-file-to-former-owner.md): Once a file has been deleted and restored, `restore --version` gives it back to a former owner
 - [restore-brings-back-stale-database-log](restore-brings-back-stale-database-log.md): `restore --since` brought an old log back beside a live database
 - [restore-changes-synced-open-file](restore-changes-synced-open-file.md): A restore changes a file that is synced and still open
+- [restore-drops-open-databases-transactions](restore-drops-open-databases-transactions.md): Restoring a database that was deleted while open leaves out the last commits in its log, and succeeds
 - [restore-drops-original-of-conflict](restore-drops-original-of-conflict.md): Restoring a directory brought back a conflict copy without its original
 - [restore-follows-wrong-clock](restore-follows-wrong-clock.md): A wrong clock made `restore` choose an older file of that name
 - [restore-gives-file-back-to-former-owner](restore-gives-file-back-to-former-owner.md): When root restores an earlier version, the file goes back to a user from whom it has been taken

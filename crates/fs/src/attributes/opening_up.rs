@@ -112,7 +112,11 @@ impl FileSystem {
     pub async fn save_for_neighbour(&self, writes: ToSave) -> Result<()> {
         match writes {
             ToSave::Rewrites(ino) => self.save_rewrites(ino).await,
-            ToSave::File(ino) => self.save_staged(ino).await,
+            ToSave::File(ino) => {
+                self.save_staged(ino).await?;
+                self.share_commits_now(ino).await;
+                Ok(())
+            }
         }
     }
 

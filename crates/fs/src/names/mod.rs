@@ -256,7 +256,9 @@ impl FileSystem {
         let _claim = self.claim_for_removal(caller, &at).await?;
         self.admit_rewrite_at(caller, &at).await?;
         self.check_removal_by_connection(caller, &at)?;
-        self.complete_database(dir, &at.name).await?;
+        if !self.keep_commits(caller, &at).await {
+            self.complete_database(dir, &at.name).await?;
+        }
         if is_lock_name(&at.name) {
             self.remove_copies_of_lock(caller.uid, &at).await;
         }
@@ -341,6 +343,9 @@ impl FileSystem {
         self.admit_rewrite_at(caller, &from).await?;
         self.admit_rewrite_at(caller, &to).await?;
         self.admit_rename(&from, &to, mode).await?;
+        if mode == RenameMode::Replace {
+            self.keep_commits(caller, &to).await;
+        }
         let (source_name, target_name) = (self.address(caller, &from), self.address(caller, &to));
         let rules = self.0.site.view().tree().genesis().names;
         let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);

@@ -12,6 +12,7 @@ mod index;
 mod journal;
 mod outdated;
 mod pages;
+mod removal;
 mod unsynced;
 mod wal;
 

@@ -157,9 +157,20 @@ impl View<'_> {
 
     /// Whether a file is open here with content that other sites may not see yet.
     pub fn is_being_written(&self, ino: Ino) -> bool {
+        self.is_held_with(ino, |_| true)
+    }
+
+    /// Likewise, as a part of a database.
+    pub fn is_held_for_database(&self, ino: Ino) -> bool {
+        self.is_held_with(ino, |fate| fate == crate::Fate::Kept)
+    }
+
+    fn is_held_with(&self, ino: Ino, fits: impl Fn(crate::Fate) -> bool) -> bool {
         let faces = self.thing(ino).map_or(Vec::new(), |thing| thing.faces);
         let sketches = faces.iter().flat_map(|face| self.record(face.seen.object).sketch);
-        let mut held = sketches.flat_map(|sketch| sketch.slots).filter(|slot| slot.hold.is_some());
+        let mut held = sketches
+            .flat_map(|sketch| sketch.slots)
+            .filter(|slot| slot.hold.as_ref().is_some_and(|it| fits(it.writing.fate)));
         held.any(|slot| slot.now.is_some_and(|now| faces.iter().any(|face| face.ino == now.ino)))
     }
 
