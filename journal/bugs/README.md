@@ -24,7 +24,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (22)
+## Open, and not reached (21)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
@@ -41,7 +41,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [repeated-setfacl-undoes-another-sites-chmod](repeated-setfacl-undoes-another-sites-chmod.md): Repeating an earlier `setfacl` undoes another site's `chmod`, and opens the file
 - [replaced-backup-becomes-new-file](replaced-backup-becomes-new-file.md): Replacing a backup within 2 s of deleting and rewriting its document can make it a new file, with no history
 - [replaced-file-leaves-directory-its-old-date](replaced-file-leaves-directory-its-old-date.md): At other sites, a directory whose date was once set keeps it when a file in it is replaced
-- [restored-folder-moves-away-from-its-quota](restored-folder-moves-away-from-its-quota.md): A restored folder that is moved leaves its quota behind
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
 - [setfacl-drops-another-sites-set-group-id](setfacl-drops-another-sites-set-group-id.md): `setfacl` undoes, with no record, bits that another site has added to the mode
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
@@ -49,7 +48,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (781)
+## Fixed (782)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -607,6 +606,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-bucket-node-starts-in-outage](restored-bucket-node-starts-in-outage.md): A node that was restored while its bucket was down lost old files
 - [restored-folder-brings-back-stale-log](restored-folder-brings-back-stale-log.md): Restoring a deleted folder brought an old log back with its newer database
 - [restored-folder-loses-its-quota](restored-folder-loses-its-quota.md): A restored folder had lost its quota
+- [restored-folder-moves-away-from-its-quota](restored-folder-moves-away-from-its-quota.md): A restored folder that is moved leaves its quota behind
 - [restored-former-primary-never-rejoins](restored-former-primary-never-rejoins.md): A restored former primary never rejoined
 - [restored-half-passes-for-whole](restored-half-passes-for-whole.md): A restored half of a file passes for whole
 - [restored-heir-makes-commit-tentative](restored-heir-makes-commit-tentative.md): A committed save can be called tentative again if the heir is restored during a handover

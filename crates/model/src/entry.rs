@@ -145,6 +145,7 @@ impl Entry {
             | Action::SavedAt(_)
             | Action::SavedBy(_)
             | Action::Backdate { .. }
+            | Action::Heir(_)
             | Action::CopiedBack
             | Action::NoteLoss { .. }
             | Action::Stored

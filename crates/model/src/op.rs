@@ -158,6 +158,8 @@ pub enum Action {
         /// When it got these bytes.
         saved: i64,
     },
+    /// The directory has been deleted, and this one, which took its place, stands for it wherever it is moved.
+    Heir(ObjectId),
 }
 
 /// What an [`Action::Absent`] says. Each says more than the one before.

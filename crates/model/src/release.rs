@@ -24,6 +24,8 @@ impl Level {
     pub const OWN_SIDES: Self = Self(3);
     /// Adds [`crate::Action::Backdate`].
     pub const BACKDATING: Self = Self(3);
+    /// Adds [`crate::Action::Heir`].
+    pub const HEIRS_OF_FOLDERS: Self = Self(3);
     /// Adds [`crate::AttrChange::ModeOfList`].
     pub const MODES_OF_LISTS: Self = Self(3);
 }

@@ -286,6 +286,10 @@ pub fn apply(
             branch.head.by.seconds = context.arrival.by.seconds.min(*saved.max(&0));
             Ok(Outcome::Applied)
         }
+        Action::Heir(heir) => {
+            branch.heir = Some(Box::new(*heir));
+            Ok(Outcome::Applied)
+        }
         Action::Claim { apart } => {
             if branch.head.id == seen.version.id {
                 (branch.head.claim, branch.head.apart) = (context.arrival.lamport, *apart);

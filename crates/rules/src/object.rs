@@ -70,6 +70,9 @@ pub struct Branch {
     /// The most that has been said of the absence of the head's bytes, since the primary last had them.
     #[serde(with = "Added::<6203>")]
     pub absence: Option<Absence>,
+    /// See [`hawser_model::Action::Heir`].
+    #[serde(with = "Added::<7461>")]
+    pub heir: Option<Box<ObjectId>>,
 }
 
 /// A version that was renamed to make way for its successor, and goes on as a file of its own.
@@ -391,6 +394,7 @@ impl Branch {
             notes,
             doubts: Vec::new(),
             absence: None,
+            heir: None,
         }
     }
 

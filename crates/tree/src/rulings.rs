@@ -5,10 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::{Account, Lamport, LinkRules, ObjectId, Rule, SiteId};
+use hawser_model::{Account, Action, Lamport, Level, LinkRules, ObjectId, Op, Rule, Seen, SiteId};
 
 use crate::storage::{Rows, Table, decode_row, load};
-use crate::{Ino, Tree, View};
+use crate::{Call, Ino, Journal, RenameMode, Tree, View};
 
 const EDITION_KEY: &[u8] = b"edition";
 const PREFIX: &[u8] = b"ruling";
@@ -30,19 +30,34 @@ impl View<'_> {
 
     /// The directory that the quota of `folder` holds for. Once that has been deleted, it is whichever has its place,
     /// so that only an administrator ends a quota.
-    pub fn under_quota_of(&self, mut folder: ObjectId) -> Option<Ino> {
-        let (mut names, mut passed) = (Vec::new(), BTreeSet::new());
+    pub fn under_quota_of(&self, folder: ObjectId) -> Option<Ino> {
+        self.stand_ins(folder).pop()?.1
+    }
+
+    /// The way down to `folder` from the last directory that is shown, with what stands for each on it.
+    fn stand_ins(&self, mut folder: ObjectId) -> Vec<(ObjectId, Option<Ino>)> {
+        let (mut deleted, mut passed) = (Vec::new(), BTreeSet::new());
         while passed.insert(folder) {
             if let Some(&shown) = self.inodes_of(folder).first() {
-                let enter =
-                    |dir, name| Some(self.lookup(dir, name).ok().filter(|it| it.body.is_directory())?.ino);
-                return names.iter().rev().try_fold(shown, enter);
+                let (mut dir, mut way) = (Some(shown), vec![(folder, Some(shown))]);
+                for (folder, name) in deleted.into_iter().rev() {
+                    let item = dir.and_then(|dir| self.lookup(dir, &name).ok());
+                    dir = item.filter(|it| it.body.is_directory()).map(|it| it.ino);
+                    way.push((folder, dir));
+                }
+                return way;
             }
-            let place = self.places_of(folder).pop()?;
-            folder = place.parent;
-            names.push(place.name);
+            let heir = self.object(folder).and_then(|it| it.trunk().heir.as_deref().copied());
+            folder = match (heir.filter(|it| !passed.contains(it)), self.places_of(folder).pop()) {
+                (Some(heir), _) => heir,
+                (None, Some(place)) => {
+                    deleted.push((folder, place.name));
+                    place.parent
+                }
+                (None, None) => break,
+            };
         }
-        None
+        Vec::new()
     }
 
     /// For each member whose link has any.
@@ -63,6 +78,30 @@ impl View<'_> {
 }
 
 impl Tree<'_> {
+    /// Before `call` moves a directory that a quota finds only by its place, logs which folder it stands for.
+    pub(crate) fn name_heirs(&mut self, uid: u32, call: &Call, journal: &mut dyn Journal) {
+        let view = self.view();
+        let Call::Rename { from, to, mode, .. } = call else { return };
+        let moved = [from].into_iter().chain((*mode == RenameMode::Exchange).then_some(to));
+        let mut ops = Vec::new();
+        for dir in moved.flat_map(|at| view.lookup(at.dir, &at.name)).filter(|it| it.body.is_directory()) {
+            let ways = view.quotas().into_iter().flat_map(|(account, _)| match account {
+                Account::Folder(folder) => Some(view.stand_ins(folder)),
+                Account::User(_) => None,
+            });
+            let deleted = ways.flat_map(|way| way.into_iter().skip(1)).filter(|(_, it)| *it == Some(dir.ino));
+            for (object, _) in BTreeSet::from_iter(deleted) {
+                ops.push(Op {
+                    seen: Seen { object, version: object.0 },
+                    action: Action::Heir(dir.seen.object),
+                });
+            }
+        }
+        if !ops.is_empty() && view.level() >= Level::HEIRS_OF_FOLDERS {
+            journal.append(self, uid, ops);
+        }
+    }
+
     /// Takes note of what `author` has logged at `at`.
     pub fn note_rule(&mut self, author: SiteId, at: Lamport, rule: &Rule) {
         let key = [PREFIX, &rule.subject()].concat();

@@ -102,6 +102,7 @@ impl Tree<'_> {
         self.keep_removal_apart(uid, call, journal);
         self.guard_targets(uid, call, journal);
         self.keep_directories(uid, call, journal);
+        self.name_heirs(uid, call, journal);
         self.hold_unseen(uid, call);
         let replaces = self.view().replaced_by(uid, call);
         let moved_directory = self.note_moved_directories(uid, call);

@@ -223,6 +223,8 @@ impl Reference {
                 }
                 Rule::Create
             }
+            // It changes nothing that is shown.
+            Action::Heir(_) => Rule::Create,
             Action::Forget => self.forget(*seen),
             Action::Lack { .. } => Rule::Lack,
             Action::Abandon => {
