@@ -50,7 +50,7 @@ pub type AskForUses =
 pub enum Use {
     /// It is a program that runs.
     Run,
-    /// It is open for writing, but not by Samba.
+    /// It is open for writing, but not by a file server.
     Write,
     /// Samba has it open for reading, or for something other than its bytes.
     SambaRead,
@@ -58,6 +58,8 @@ pub enum Use {
     SambaWrite,
     /// Samba is deleting, renaming or replacing it, or replacing one of its streams.
     SambaRemove,
+    /// An NFS server has it open for writing, which it does for long after the workstation's close.
+    NfsWrite,
 }
 
 impl Use {
@@ -65,6 +67,7 @@ impl Use {
         match (access.write || access.truncate, process.is_some_and(Process::is_samba)) {
             _ if access.execute => Some(Self::Run),
             (true, true) => Some(Self::SambaWrite),
+            (true, false) if process.is_some_and(Process::is_nfs_server) => Some(Self::NfsWrite),
             (true, false) => Some(Self::Write),
             (false, true) => Some(Self::SambaRead),
             (false, false) => None,
@@ -75,9 +78,13 @@ impl Use {
     /// another node's Samba each open counts as the usual kind, which lets others only read.
     fn is_kept_out_by(self, held: Self, on_another_node: bool) -> bool {
         match (self, held) {
-            (Self::Run, Self::Write | Self::SambaWrite) | (Self::Write | Self::SambaWrite, Self::Run) => true,
+            (Self::Run, other) | (other, Self::Run) => other.writes(),
             _ => on_another_node && self.is_sambas_change() && held.is_sambas(),
         }
+    }
+
+    fn writes(self) -> bool {
+        matches!(self, Self::Write | Self::SambaWrite | Self::NfsWrite)
     }
 
     fn is_sambas(self) -> bool {
@@ -218,9 +225,17 @@ impl FileSystem {
 
     /// The files that are open for writing on this node.
     pub fn open_for_writing(&self) -> Vec<Ino> {
-        let (table, writes) =
-            (self.0.claims.table.lock(), |(held, _): &(Use, _)| matches!(held, Use::Write | Use::SambaWrite));
+        let (table, writes) = (self.0.claims.table.lock(), |(held, _): &(Use, _)| held.writes());
         table.held.iter().filter(|(_, claims)| claims.values().any(writes)).map(|(file, _)| *file).collect()
+    }
+
+    /// Whether NFS servers have `file` open for writing, and no other program on any node has.
+    pub async fn is_open_only_for_nfs(&self, file: Ino) -> bool {
+        let mut uses = self.uses_of(file).await;
+        if let Some(ask) = self.0.ask_for_uses.get() {
+            uses.extend(ask(file).await.into_values().flatten());
+        }
+        uses.contains(&Use::NfsWrite) && uses.iter().all(|it| *it == Use::NfsWrite || !it.writes())
     }
 
     /// For a save that the node makes itself. `None` if the file is being run.
