@@ -63,7 +63,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K45 | A second import overlooks a lost attribute | Fixed | `second-import-overlooks-lost-attribute` |
 | K46 | Zeros in a plain archive pass | No fix possible | [The argument holds](#the-arguments-that-no-fix-is-possible) |
 | K47 | A bundle's disks out of order | Fixed | `last-disk-out-of-order-succeeds`. The order 3, 1, 2 is still not reported as a failure, and a restart between disks was not tried |
-| K48 | `restore --since` misses deletes by a wrong clock | Open | No script |
+| K48 | `restore --since` misses deletes by a wrong clock | Open | Fixed for a whole state (`restore-since-misses-delete-in-whole-state`). No script for the site's own clock |
 | K49 | A conflict copy breaks a bare git repository | Open | No script |
 | K50 | `copy_file_range` stops early off x86-64 | Open | No script |
 | K51 | Change times lag in a large merge | Open | No script |

@@ -48,7 +48,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (783)
+## Fixed (784)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -598,6 +598,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-replaces-sound-file-from-damaged-bucket](restore-replaces-sound-file-from-damaged-bucket.md): A restore put a version that the bucket had spoilt over a sound file
 - [restore-replaces-sound-file-with-damaged-version](restore-replaces-sound-file-with-damaged-version.md): A restore puts a damaged version in the place of a sound file
 - [restore-silently-leaves-out-colleagues-files](restore-silently-leaves-out-colleagues-files.md): A restore leaves out colleagues' files in silence
+- [restore-since-misses-delete-in-whole-state](restore-since-misses-delete-in-whole-state.md): `restore --since` missed a slow clock's delete that came with a whole state
 - [restore-since-misses-slow-clocks-delete](restore-since-misses-slow-clocks-delete.md): `restore --since` missed a delete that was made under a slow clock
 - [restore-skips-directory-behind-copy](restore-skips-directory-behind-copy.md): Of a file and a directory that wanted one name, `restore` brought back only one
 - [restore-splices-file-that-workstation-writes](restore-splices-file-that-workstation-writes.md): A restore between a workstation's writes through NFS splices two versions

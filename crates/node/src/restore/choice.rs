@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use hawser_model::{Attrs, Body, Kind, Lamport, Name, ObjectId, SiteId, Time};
+use hawser_replica::Frontier;
 use hawser_tree::{Branch, Companion, Imported, Item, Listed, Remains, View, attributed_name};
 
 use super::DENIED;
@@ -34,6 +35,8 @@ pub(super) enum Line {
         seconds: i64,
         /// See [`hawser_replica::Log::deletes_since`].
         news: BTreeSet<(SiteId, Lamport)>,
+        /// See [`hawser_replica::Log::held_before_states`].
+        held: Option<Frontier>,
     },
 }
 
@@ -59,10 +62,11 @@ impl Line {
     pub fn admits(&self, remains: &Remains) -> bool {
         match self {
             Self::Entry(first) => removed_at(remains) >= *first,
-            Self::Moment { seconds, news } => {
+            Self::Moment { seconds, news, held } => {
                 // It went after it was saved.
                 remains.by.seconds.max(remains.branch.head.by.seconds) >= *seconds
                     || news.contains(&(remains.by.site, removed_at(remains)))
+                    || held.as_ref().is_some_and(|held| !held.covers(remains.by.site, removed_at(remains)))
             }
         }
     }

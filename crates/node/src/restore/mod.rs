@@ -187,6 +187,7 @@ impl Restorer<'_> {
                 Line::Moment {
                     seconds,
                     news: block_in_place(|| self.node.site.view().log().deletes_since(seconds)),
+                    held: block_in_place(|| self.node.site.view().log().held_before_states(seconds)),
                 }
             }
             (None, Some(last)) => self.read(|view| {

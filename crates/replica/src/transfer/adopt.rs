@@ -15,13 +15,16 @@ use serde::{Deserialize, Serialize};
 use super::history::Page;
 use super::state::{self, Difference, Piece, Spot};
 use super::{StagedLog, Summit, load_summit, rescue, take_back};
-use crate::Log;
 use crate::log::segment::{Commits, Entries};
 use crate::reclaim::{Ages, Floor};
 use crate::replay::{Adopter, Queued, TakenBack, committed_state};
 use crate::writer::Writer;
+use crate::{Frontier, Log};
 
 const KEY: &[u8] = b"adoption";
+
+/// Begins a row for each state that has been adopted, with when that was and what the site held before.
+const ARRIVALS: &[u8] = b"state arrived";
 
 /// Adopting an object takes about as long as redoing this many operations.
 const EFFORT_PER_OBJECT: u64 = 8;
@@ -59,10 +62,24 @@ pub(crate) fn is_adopting(rows: &dyn Rows) -> bool {
     rows.get(Table::Meta, KEY).is_some()
 }
 
+impl Log<'_> {
+    /// What this site held before the first state that it has adopted since `seconds` after 1970. All else has come since.
+    pub fn held_before_states(&self, seconds: i64) -> Option<Frontier> {
+        let rows = self.rows.scan(Table::Meta, ARRIVALS, ARRIVALS);
+        let mut arrivals = rows.map(|(_, row)| decode_row::<(i64, Frontier)>(Table::Meta, &row));
+        arrivals.find(|(at, _)| *at >= seconds).map(|(_, held)| held)
+    }
+}
+
 pub(super) fn begin(tree: &mut Tree, writer: &mut Writer, log: StagedLog, id: u64) {
     let ours = Log::new(tree.rows());
     let is_joined = ours.has(log.start)
         && (log.start.csn == ours.floor() || Commits::ending_at(tree.rows(), log.start.csn).is_some());
+    // What was done before a site began is no news to it.
+    if writer.head.csn.0 > 0 {
+        let row = (tree.now().parts().0, ours.frontier());
+        tree.txn().put(Table::Meta, Key::new().bytes(ARRIVALS).number(writer.head.adoptions), &row);
+    }
     let adoption =
         Adoption { log, is_joined, taken_back: writer.head.taken_back, id, phase: Phase::TakingBack };
     tree.txn().put(Table::Meta, KEY, &adoption);
