@@ -24,12 +24,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (21)
+## Open, and not reached (20)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
 - [crash-undoes-confirmed-delete](crash-undoes-confirmed-delete.md): A crash undoes a delete if the name was made again within 2 s
-- [damaged-node-on-full-disk-never-returns](damaged-node-on-full-disk-never-returns.md): A node with damaged metadata and a nearly full disk never catches up
 - [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
 - [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
 - [mirror-from-old-disk-keeps-what-source-closed](mirror-from-old-disk-keeps-what-source-closed.md): If the node that runs `import --mirror` is put back from an old disk, later passes can leave open what the source has closed
@@ -48,7 +47,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (784)
+## Fixed (786)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -155,6 +154,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [damage-beyond-a-thousand-files-blocks-waits](damage-beyond-a-thousand-files-blocks-waits.md): With over 1,000 damaged files that were never sent, `wait` does not return
 - [damage-met-by-a-follower-is-not-repaired](damage-met-by-a-follower-is-not-repaired.md): Damage that a follower met was not fetched from another site
 - [damaged-file-holds-up-delivery](damaged-file-holds-up-delivery.md): One damaged file on an old disk kept all of its saves from being delivered
+- [damaged-node-on-full-disk-never-returns](damaged-node-on-full-disk-never-returns.md): A node with damaged metadata and a nearly full disk never catches up
 - [damaged-old-version-blocks-wait-behind-pause](damaged-old-version-blocks-wait-behind-pause.md): A damaged old version blocks `wait` behind a pause
 - [damaged-save-at-primary-blocks-waits](damaged-save-at-primary-blocks-waits.md): A save that is partly damaged at the primary holds up other sites' waits
 - [damaged-unapplied-entry-stops-lone-node](damaged-unapplied-entry-stops-lone-node.md): A bad bit in a recent log entry stops a lone node after a power cut

@@ -103,7 +103,7 @@ impl Site {
         let neighbours = Arc::new(Neighbours::new(config.dir.clone()));
         net.advertise(&config.address);
         let me = member(NodeAddr { id: net.node(), address: config.address });
-        let seeds = config.seeds.into_iter().map(member).collect();
+        let seeds = config.seeds.iter().cloned().map(member).collect();
         let ballast = content.ballast().clone();
         let store = store.with_ballast(ballast.clone());
         let log_config =
@@ -141,7 +141,7 @@ impl Site {
         site.serve_trials();
         site.serve_bytes();
         site.spawn(site.clone().tend_reserve());
-        site.spawn(site.clone().make_room_to_catch_up());
+        site.spawn(site.clone().make_room_to_catch_up(config.seeds));
         site.spawn(site.clone().arrive(config.genesis, config.site, config.tenure));
         site.spawn(site.clone().offload());
         site.spawn(site.clone().usher());

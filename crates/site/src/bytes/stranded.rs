@@ -49,16 +49,23 @@ pub(super) type Listings = Mutex<HashMap<u64, (View, Instant)>>;
 
 impl Site {
     /// Runs from the start, since such a node never becomes ready by itself.
-    pub(crate) async fn make_room_to_catch_up(self) {
+    /// One that has lost its rows knows no nodes, and tries the `seeds` in turn.
+    pub(crate) async fn make_room_to_catch_up(self, seeds: Vec<NodeAddr>) {
+        let mut seeds = seeds.into_iter().cycle();
         loop {
             let has_failed = timeout(PAGE_DEADLINE, self.0.log.write_failed()).await.is_ok();
             self.0.keeper.listings.lock().retain(|_, (_, read_at)| read_at.elapsed() < PAGE_DEADLINE);
             let is_short = has_failed
                 && self.content().bucket_state().is_none()
                 && self.content().space().is_ok_and(|space| is_filling(&space));
-            let neighbour =
-                self.nodes().into_iter().find(|it| it.applying && it.voter && it.member.id != self.node());
-            if let Some(neighbour) = neighbour.as_ref().filter(|_| is_short).map(address_of) {
+            let neighbour = match self.nodes().as_slice() {
+                [] => seeds.next(),
+                nodes => nodes
+                    .iter()
+                    .find(|it| it.applying && it.voter && it.member.id != self.node())
+                    .map(address_of),
+            };
+            if let Some(neighbour) = neighbour.filter(|_| is_short) {
                 let began = Instant::now();
                 self.renew_loans().await;
                 self.compact(Effort::Thorough, self.sweep_by(&neighbour).await, None).await;
