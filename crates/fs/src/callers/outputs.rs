@@ -15,7 +15,8 @@ use crate::gate::Device;
 /// A file that has been empty for longer was not made for what is read now.
 const NEW_FOR_SECONDS: u64 = 60;
 
-/// A process's writing at one moment. Each file is a device and an inode.
+/// A process's writing at one moment. Each file is a device, and an inode mixed with its time of birth, since a deleted file's
+/// number goes to the next that is made.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Outputs {
     /// All that it has ever written, to anything.
@@ -47,11 +48,17 @@ pub(crate) fn outputs(pid: u32, thread: u32, mount: Device) -> Option<Outputs> {
         let is_standard = matches!(descriptor.file_name().to_str(), Some("0" | "1" | "2"));
         if how.contains(Mode::WUSR)
             && !is_standard
-            && let Ok(file) = statx(CWD, descriptor.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)
+            && let Ok(file) = statx(
+                CWD,
+                descriptor.path(),
+                AtFlags::STATX_DONT_SYNC,
+                StatxFlags::BASIC_STATS | StatxFlags::BTIME,
+            )
             && FileType::from_raw_mode(file.stx_mode.into()) == FileType::RegularFile
             && (file.stx_dev_major, file.stx_dev_minor) != mount
         {
-            let id = ((file.stx_dev_major, file.stx_dev_minor), file.stx_ino);
+            let born = (file.stx_btime.tv_sec as u64) << 32 | u64::from(file.stx_btime.tv_nsec);
+            let id = ((file.stx_dev_major, file.stx_dev_minor), file.stx_ino ^ born.reverse_bits());
             let is_new = file.stx_size == 0 && file.stx_ctime.tv_sec.abs_diff(now) <= NEW_FOR_SECONDS;
             outputs.sizes.push((id, file.stx_size));
             outputs.empty.extend(is_new.then_some(id));

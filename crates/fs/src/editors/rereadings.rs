@@ -15,6 +15,7 @@ use crate::callers::inquiry::Inquiry;
 use crate::callers::outputs::Outputs;
 use crate::callers::process::Process;
 use crate::editors::{Address, Editor, Sighting, guess};
+use crate::open::handles::Handle;
 use crate::recent::Recent;
 
 /// How many readings can wait for their review.
@@ -26,6 +27,8 @@ struct Rereading {
     thread: u32,
     /// As the reading began.
     outputs: Option<Outputs>,
+    /// Whether the thread had written as many bytes when the file was closed. By the review it may have ended, or left the saving to another.
+    was_written_at_close: Option<bool>,
 }
 
 pub(crate) struct Rereadings {
@@ -64,16 +67,33 @@ impl FileSystem {
         {
             let outputs = self.outputs_of(editor.process, thread).await;
             let Rereadings { unreviewed, is_copied, .. } = &mut self.0.editors.lock().rereadings;
-            unreviewed
-                .insert((editor.process, file.seen), Rereading { earlier, content, thread, outputs }.into());
+            let rereading = Rereading { earlier, content, thread, outputs, was_written_at_close: None };
+            unreviewed.insert((editor.process, file.seen), rereading.into());
             is_copied.insert((editor.process, content), false);
+        }
+    }
+
+    /// Call it when a descriptor of `handle` is closed.
+    pub(crate) async fn end_rereading(&self, handle: &Handle) {
+        let may_be_for_backup = |(editor, name): (Editor, Address)| {
+            let editors = self.0.editors.lock();
+            let key = (editor.process, editors.sighting(editor, name)?.basis.seen);
+            let it = editors.rereadings.unreviewed.get(&key).filter(|it| it.thread == handle.thread)?;
+            (it.was_written_at_close.is_none() && !it.outputs.as_ref()?.empty.is_empty()).then_some(key)
+        };
+        if let Some(key) = handle.editor().zip(handle.name()).and_then(may_be_for_backup)
+            && let Some(now) = self.outputs_of(key.0, handle.thread).await
+            && let Some(rereading) = self.0.editors.lock().rereadings.unreviewed.get_mut(&key)
+        {
+            let has_written = |before| has_thread_written(rereading.content.size, before, &now);
+            rereading.was_written_at_close = rereading.outputs.as_ref().map(has_written);
         }
     }
 
     /// Reviews what `editor` last read under `name`. Returns its basis, if that has changed.
     pub(crate) async fn review_rereading(&self, editor: Editor, name: Address) -> Option<Basis> {
         let (process, now) = (editor.process, self.0.editors.lock().sighting(editor, name)?);
-        let Rereading { earlier, content, thread, outputs } =
+        let Rereading { earlier, content, thread, outputs, was_written_at_close } =
             *self.0.editors.lock().rereadings.unreviewed.remove(&(process, now.basis.seen))?;
         let is_copied = self.0.editors.lock().rereadings.is_copied.get(&(process, content)) == Some(&true);
         let unproven = Sighting { basis: guess(now.basis.seen), ..now };
@@ -82,8 +102,8 @@ impl FileSystem {
             Some((before, after)) => {
                 let written = after.bytes.saturating_sub(before.bytes);
                 // Another thread's new file is no backup of this reading.
-                let is_by_reader = (before.threads_bytes.zip(after.threads_bytes))
-                    .is_some_and(|(before, after)| after.saturating_sub(before) >= content.size);
+                let is_by_reader =
+                    was_written_at_close == Some(true) || has_thread_written(content.size, &before, &after);
                 let backups = Vec::from_iter(before.empty.iter().filter(|it| !after.worked_on.contains(it)));
                 // As a lock file is.
                 let is_too_small =
@@ -112,7 +132,13 @@ impl FileSystem {
         let written = &mut self.0.editors.lock().rereadings.written;
         let here = written.get(&process).copied().unwrap_or_default();
         written.insert(process, here);
-        let threads_bytes = all.threads_bytes.map(|bytes| bytes.saturating_sub(here));
+        // Other threads may have written more there than this one has at all. Only differences count.
+        let threads_bytes = all.threads_bytes.map(|bytes| bytes.wrapping_sub(here));
         Some(Outputs { bytes: all.bytes.saturating_sub(here), threads_bytes, ..all })
     }
+}
+
+fn has_thread_written(bytes: u64, before: &Outputs, after: &Outputs) -> bool {
+    let counts = before.threads_bytes.zip(after.threads_bytes);
+    counts.is_some_and(|(before, after)| after.wrapping_sub(before).cast_signed() >= bytes.cast_signed())
 }

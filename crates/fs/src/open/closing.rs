@@ -109,6 +109,7 @@ impl FileSystem {
         handle.closed_since_lock.store(true, Ordering::Relaxed);
         thread.into_iter().for_each(|thread| handle.file.note_other_call(thread));
         let saved = self.save_writes_of(&handle, thread).await;
+        self.end_rereading(&handle).await;
         let locked = handle.file.lock_owners.lock().remove(&(Family::Posix, owner)).is_some();
         if locked {
             let saved = saved.and(self.hand_over_database(&handle.file).await);
