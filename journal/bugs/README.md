@@ -47,7 +47,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (786)
+## Fixed (788)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -143,6 +143,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [copy-of-a-copy-has-no-record](copy-of-a-copy-has-no-record.md): A file had a conflict copy's name, and no conflict listed it
 - [copying-to-a-backup-passes-for-reading](copying-to-a-backup-passes-for-reading.md): An editor that copies the file to a backup overwrites an unseen version without a trace
 - [crash-after-delete-and-create-leaves-no-file](crash-after-delete-and-create-leaves-no-file.md): A crash in a save by delete and create leaves no file
+- [crash-brings-rotated-log-back](crash-brings-rotated-log-back.md): After a crash during `logrotate`, the old lines were under both names
 - [crash-copies-log-into-conflict-copy](crash-copies-log-into-conflict-copy.md): After a crash, a database's log was copied into its conflict copy
 - [crash-in-rewrite-drops-confirmed-attribute](crash-in-rewrite-drops-confirmed-attribute.md): A crash during a rewrite dropped an extended attribute that had been confirmed
 - [crash-swaps-file-and-copy](crash-swaps-file-and-copy.md): After a crash in a stale editor's save, a file and its copy change places
@@ -318,6 +319,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [leader-without-uplink-hides-from-nat](leader-without-uplink-hides-from-nat.md): A leader without an uplink kept the lead, though a vessel behind a NAT reached its neighbours
 - [leader-without-uplink-keeps-lead](leader-without-uplink-keeps-lead.md): A leader that could not reach other sites kept the lead
 - [lent-directory-lets-nfs-user-past-list](lent-directory-lets-nfs-user-past-list.md): Through NFS, a user got past an access list while a folder was busy
+- [libreoffice-saves-over-unseen-version](libreoffice-saves-over-unseen-version.md): LibreOffice's second try at a save replaced another site's version with no copy
 - [link-hides-deleted-directorys-history](link-hides-deleted-directorys-history.md): `history` and `restore` refused a deleted directory whose name a link had taken
 - [link-over-a-file-deletes-its-copy](link-over-a-file-deletes-its-copy.md): Putting a link in a file's place deleted a conflict copy of it
 - [linked-mount-point-takes-saves-while-stopped](linked-mount-point-takes-saves-while-stopped.md): A mount point behind a symbolic link took saves while the service was stopped

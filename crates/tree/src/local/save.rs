@@ -80,7 +80,16 @@ impl Edit<'_, '_> {
             Body::Symlink(_) | Body::Special(_) => return Err(CallError::Invalid),
         }
         let slots = self.slots_of(file);
-        let mut inode = saved(Inode { ino: save.ino, ..self.inode(&slots) }, save);
+        let present = Inode { ino: save.ino, ..self.inode(&slots) };
+        // Its node takes it for a rewrite, not knowing whether the file that left the name was to be replaced or has only moved.
+        let is_only_new = present.hold.as_ref().is_some_and(Hold::replaces_nothing)
+            && [&present.body, &Body::File(save.content)].iter().all(|body| body.bytes_apart().is_none())
+            && self.slot(slots[0]).shown_before().is_some();
+        let mut inode = saved(present, save);
+        if let Some(hold) = inode.hold.as_mut().filter(|it| is_only_new && it.writing.fate == Fate::SetAside)
+        {
+            hold.writing.fate = Fate::Unfinished;
+        }
         inode.attrs = with_own_changes(inode.attrs, save);
         if let Some(hold) = inode.hold.as_mut().filter(|hold| hold.last_close == LastClose::Present)
             && save.overwrites != Overwrites::Nothing

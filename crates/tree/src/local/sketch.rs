@@ -171,6 +171,11 @@ impl Hold {
         self.public.as_ref().is_some_and(|(body, _)| body.bytes_apart().is_none())
     }
 
+    /// Whether the file has been created or is growing, and no earlier version is to come back if that is broken off.
+    pub fn replaces_nothing(&self) -> bool {
+        self.writing.fate == if self.saved { Fate::Unfinished } else { Fate::Sealed }
+    }
+
     /// See [`LastClose::Overwritten`].
     pub fn overwritten_close(&self) -> Option<&Unseen> {
         if let LastClose::Overwritten(closed) = &self.last_close { Some(closed) } else { None }
@@ -287,8 +292,10 @@ impl Slot {
 
     /// The version that other sites see, if its bytes have been written over here by a program that has yet to let go.
     pub fn being_overwritten(&self) -> Option<&Face> {
-        self.hold.as_ref().filter(|hold| hold.is_awaited() || hold.writing.fate == Fate::SetAside)?;
-        self.shown_before().filter(|before| self.now.as_ref().is_some_and(|now| now.body != before.body))
+        let (hold, now) = self.hold.as_ref().zip(self.now.as_ref())?;
+        let is_emptied = hold.writing.fate.is_half() && now.body.bytes_apart().is_none();
+        let is_replaced = hold.is_awaited() || hold.writing.fate == Fate::SetAside || is_emptied;
+        self.shown_before().filter(|before| is_replaced && now.body != before.body)
     }
 
     /// Call it when a node has let go. Those who take turns at a log might never all have done so at once.
