@@ -47,7 +47,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (788)
+## Fixed (791)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -476,6 +476,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [pause-drops-exclusive-commits](pause-drops-exclusive-commits.md): A pause lost unsynced commits of a connection that never unlocks
 - [pause-in-a-save-sends-edit-to-backup](pause-in-a-save-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the node was paused
 - [pause-removes-exclusive-lock-file](pause-removes-exclusive-lock-file.md): An `O_EXCL` lock file vanished with its paused node, and came back
+- [pause-undoes-chmod-of-file-being-rewritten](pause-undoes-chmod-of-file-being-rewritten.md): After a pause, a `chmod` of a file that was being rewritten was undone
+- [pause-undoes-closed-truncation](pause-undoes-closed-truncation.md): After a pause, a file that was emptied and closed had its old bytes again
 - [pause-unprotects-running-program](pause-unprotects-running-program.md): After a pause of its node a running program can be overwritten
 - [paused-link-passes-for-absent-bytes](paused-link-passes-for-absent-bytes.md): A paused link passes for a site that lacks the bytes
 - [paused-node-overwrites-saved-line](paused-node-overwrites-saved-line.md): After a pause, a seek found the old end of a file
@@ -530,6 +532,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [removed-learner-leaves-unreadable-file](removed-learner-leaves-unreadable-file.md): After the removal of a node without a vote, a site showed a file that no node had
 - [removed-pipe-goes-stale](removed-pipe-goes-stale.md): `fstat` of a named pipe that had been removed failed with `ESTALE`
 - [removing-a-silent-node-drops-only-copy](removing-a-silent-node-drops-only-copy.md): Removing a node that was silent dropped the only copy of a file
+- [rename-after-pause-moves-old-version](rename-after-pause-moves-old-version.md): After a pause, renaming a file that was being rewritten moved its old version
 - [rename-before-close-empties-the-file](rename-before-close-empties-the-file.md): Renaming a file before closing it emptied the drawing that it replaced
 - [rename-kills-directory-moved-elsewhere](rename-kills-directory-moved-elsewhere.md): A directory that another node has moved into another parent can be listed as empty
 - [rename-kills-directory-that-has-moved](rename-kills-directory-that-has-moved.md): A directory that another node had moved was listed as empty on one node

@@ -83,12 +83,16 @@ impl FileSystem {
         if let Call::Create { at, .. } = &call {
             self.forget_lost_name(by, at);
         }
-        let is_stopped = || self.is_stopped([by], None);
-        let Some(found) = found else {
-            return self.call_unless(is_stopped, by.uid, call, Cargo::default()).await;
+        let (site, call, found) = (&self.0.site, &call, &found);
+        let attempt = |fence| async move {
+            // The node may have been given up since the kernel looked the names up.
+            self.take_up_rewrites().await;
+            match found.clone() {
+                Some(found) => site.move_fenced(fence, by.uid, call.clone(), found).await,
+                None => site.call_fenced(fence, by.uid, call.clone(), Cargo::default()).await,
+            }
         };
-        self.fenced(is_stopped, |fence| self.0.site.move_fenced(fence, by.uid, call.clone(), found.clone()))
-            .await
+        self.fenced(|| self.is_stopped([by], None), attempt).await
     }
 
     /// Makes a call unless `is_stopped`, which is asked again if more has been lost than it could know of.

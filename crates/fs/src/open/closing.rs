@@ -183,8 +183,13 @@ impl FileSystem {
             state.progress.note_close(Instant::now());
         }
         let saved = if is_output_to_come {
+            let was_half = state.holders.contains(&handle.id) && state.is_held_as_half();
             drop(state);
-            if has_staged { self.save(&handle.file, &turn, Occasion::Unasked).await } else { Ok(()) }
+            match (has_staged, was_half) {
+                (true, _) => self.save(&handle.file, &turn, Occasion::Unasked).await,
+                (false, true) => self.resume(handle, &turn, Occasion::Unasked).await,
+                (false, false) => Ok(()),
+            }
         } else {
             self.save_part(handle, state, &turn, is_meant).await
         };

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use hawser_fs::{Edit, HandleId, LockRequest, UNFINISHED_XATTR};
+use hawser_fs::{Edit, HandleId, LockRequest, SetMetadata, UNFINISHED_XATTR};
 use hawser_replica::Command;
 use hawser_site::testing::Group;
 use hawser_site::{Family, Mode};
@@ -194,6 +194,72 @@ async fn a_rewrite_that_was_set_aside_gets_its_name_though_nothing_is_left_to_wr
             }
         }
         assert_eq!(node.texts().await, [text], "{way}");
+    }
+}
+
+/// Begins to rewrite `f`, which has "old".
+async fn begin_rewrite(group: &Group, node: &Node, way: &str) -> HandleId {
+    node.put("f", "old").await;
+    group.site(0).execute(Command::Seal).await.unwrap();
+    if way == "created" {
+        node.unlink(USER, Ino::ROOT, b"f").await.unwrap();
+        return create(node, "f").await;
+    }
+    let writer = node.open_name("f", REWRITE).await;
+    node.write(writer, 0, if way == "emptied" { "" } else { "n" }).await;
+    node.save_all().await.unwrap();
+    writer
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_by_name_reach_the_rewrite_once_its_node_is_back() {
+    for way in ["created", "emptied", "begun"] {
+        let (group, [node]) = site().await;
+        let writer = begin_rewrite(&group, &node, way).await;
+        group.give_up(0).await;
+        node.unlink(USER, Ino::ROOT, b"f").await.unwrap();
+        node.finish(writer).await;
+        assert_eq!(node.names().await, [""; 0], "{way}");
+
+        let writer = begin_rewrite(&group, &node, way).await;
+        group.give_up(0).await;
+        node.write(writer, 0, "new").await;
+        rename(&node, "f", "g", RenameMode::Replace).await;
+        group.give_up(0).await;
+        rename(&node, "g", "h", RenameMode::Replace).await;
+        node.finish(writer).await;
+        assert_eq!(node.names().await, ["h"], "{way}");
+        assert_eq!(node.get("h").await, "new", "{way}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rewrite_that_was_taken_up_again_is_still_unfinished() {
+    for way in ["created", "emptied", "begun"] {
+        let (group, [node]) = site().await;
+        begin_rewrite(&group, &node, way).await;
+        group.give_up(0).await;
+        node.put("other", "").await;
+        assert_ne!(node.get("f").await, "old", "{way}");
+        give_up(&group, 0).await;
+        assert_eq!(node.get("f").await, "old", "{way}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mode_that_is_set_while_a_rewrite_is_aside_stays_but_gives_it_no_privilege() {
+    for way in ["created", "emptied", "begun"] {
+        for (set, left, files) in [(0o600, 0o600, 1), (0o4644, 0o644, 2)] {
+            let (group, [node]) = site().await;
+            let writer = begin_rewrite(&group, &node, way).await;
+            give_up(&group, 0).await;
+            let change = SetMetadata { mode: Some(set), ..SetMetadata::default() };
+            node.set_metadata(USER, node.stat("f").await.ino, None, change).await.unwrap();
+            node.write(writer, 0, "new").await;
+            node.finish(writer).await;
+            assert_eq!(node.get("f").await, "new", "{way}");
+            assert_eq!((node.stat("f").await.mode, node.names().await.len()), (left, files), "{way}");
+        }
     }
 }
 

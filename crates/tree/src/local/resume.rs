@@ -2,9 +2,10 @@
 //!
 //! The site [gives the name back](super::hold) to the last whole version. But the node may only have been paused, and its
 //! program then finishes the save. That replaces the version which it had set out to replace, and keeps any other as a copy.
-//! So does the same user's next try, though all that its node remembers is the version that it had begun.
+//! What was done to that version's attributes meanwhile was meant for the file under the name, and so stays.
+//! The version is also replaced by the same user's next try, though all that its node remembers is the version that it had begun.
 
-use hawser_model::{Attrs, Body, NodeId, ObjectId, Seen};
+use hawser_model::{Attrs, Body, NodeId, ObjectId, Place, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::edit::{Edit, Inode};
@@ -25,6 +26,22 @@ struct Interrupted {
     node: Option<NodeId>,
 }
 
+impl Interrupted {
+    /// If `holder` is still what got its name back, the attributes that it had then. With another owner or other
+    /// privileges it counts as another file, since the writer's bytes must not gain those.
+    fn restored_as(&self, holder: &Thing) -> Option<&Attrs> {
+        let (object, body, attrs) = self.replaced.as_ref()?;
+        let powers = |it: &Attrs| {
+            let set_gid = (it.mode & 0o2000 != 0).then_some(it.gid);
+            (it.uid, it.mode & 0o4000, set_gid, it.xattrs.get(&b"security.capability"[..]).cloned())
+        };
+        let is_it = |face: &Face| {
+            (&face.seen.object, &face.body) == (object, body) && powers(&face.attrs) == powers(attrs)
+        };
+        holder.faces.iter().any(is_it).then_some(attrs)
+    }
+}
+
 /// A version that was begun and never logged.
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Undone {
@@ -42,6 +59,23 @@ impl View<'_> {
     /// The node that was given up while it was rewriting the file `ino`, unless it has gone on with that since.
     pub fn interrupted_on(&self, ino: Ino) -> Option<NodeId> {
         self.interrupted(ino)?.node
+    }
+
+    /// Whether the version that the interrupted rewrite `ino` was to replace still has the name, and nobody has locked it.
+    /// The rewrite was `last` shown in that place.
+    pub fn awaits_rewrite(&self, ino: Ino, last: &Place) -> bool {
+        let holder = self.in_place_of(ino, self.thing(ino).ok().as_ref(), Some(last));
+        (self.interrupted(ino).zip(holder))
+            .is_some_and(|(it, holder)| it.restored_as(&holder).is_some() && !self.is_locked(holder.ino()))
+    }
+
+    /// The other file that has the name of the rewrite `ino`, which is shown as `unfinished` or was `last` in that place.
+    fn in_place_of(&self, ino: Ino, unfinished: Option<&Thing>, last: Option<&Place>) -> Option<Thing> {
+        let (parent, name) = match unfinished {
+            Some(copy) => (copy.leader().place.parent, copy.original_name()?),
+            None => (last?.parent, &last?.name),
+        };
+        self.thing_named(&self.directory_of(parent)?, name).filter(|it| !it.is_directory() && it.ino() != ino)
     }
 
     /// Whether `save` only adds to a half that another node has left. That must not take the name by it.
@@ -77,25 +111,14 @@ impl Edit<'_, '_> {
         let view = self.tree.view();
         let interrupted =
             view.interrupted(save.ino).filter(|_| save.reclaim && !view.builds_on_anothers_half(save));
-        let Some(Interrupted { replaced, .. }) = interrupted else {
-            return false;
-        };
-        let place = match unfinished {
-            Some(copy) => copy.original_name().map(|name| (copy.leader().place.parent, name)),
-            None => save.last_shown.as_ref().map(|last| (last.place.parent, &last.place.name)),
-        };
-        let holder = place.and_then(|(parent, name)| view.thing_named(&view.directory_of(parent)?, name));
-        let Some(holder) = holder.filter(|it| !it.is_directory() && it.ino() != save.ino) else {
+        let Some(interrupted) = interrupted else { return false };
+        let last = save.last_shown.as_ref().map(|last| &last.place);
+        let Some(holder) = view.in_place_of(save.ino, unfinished, last) else {
             self.tree.txn.delete(Table::Unlinked, key_of(save.ino));
             return false;
         };
-        let is_it = |(object, body, attrs): &_| {
-            holder
-                .faces
-                .iter()
-                .any(|face| (&face.seen.object, &face.body, &face.attrs) == (object, body, attrs))
-        };
-        let is_unchanged = replaced.as_ref().is_some_and(is_it);
+        let restored = interrupted.restored_as(&holder);
+        let is_unchanged = restored.is_some();
         // A conflict copy takes its name back from any other version as it always does, once a program saves it.
         if !is_unchanged && unfinished.is_some() && save.writing.is_unasked {
             return false;
@@ -112,8 +135,9 @@ impl Edit<'_, '_> {
             self.take(&copy);
         }
         self.reclaim_number(holder.leader().seen, save.ino);
-        if is_unchanged {
+        if let Some(restored) = restored {
             let Face { body, mtime, attrs, .. } = holder.leader().clone();
+            inode.attrs = with_changes_since(restored, &attrs, &inode.attrs);
             if let Some(hold) = &mut inode.hold {
                 (hold.public, hold.public_attrs) = (Some((body, mtime)), Some(attrs));
             }
@@ -123,6 +147,13 @@ impl Edit<'_, '_> {
         }
         true
     }
+}
+
+/// The rewrite's `own` attributes, with what has changed from `restored` to `now`. If both have had their rights changed, the narrower hold.
+fn with_changes_since(restored: &Attrs, now: &Attrs, own: &Attrs) -> Attrs {
+    let mut attrs = own.clone();
+    attrs.apply_all(&restored.changes_to(now));
+    if [own, now].iter().any(|it| it.same_access(restored)) { attrs } else { attrs.no_wider_than(own) }
 }
 
 /// The row is soon of no use, so a bounded number will do.
