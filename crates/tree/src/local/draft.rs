@@ -389,9 +389,16 @@ impl Tree<'_> {
         let is_anothers = || record.draft().and_then(|id| view.draft(id)).is_some_and(|it| it.uid != uid);
         let slots = || record.sketch.iter().flat_map(|sketch| &sketch.slots);
         let becomes_backup = is_to_backup && slots().any(is_saved);
-        // Sealing would make it another file, under the hands of the caller who moves it on.
-        let moves_on = matches!(call, Call::Rename { .. }) && slots().any(Slot::is_renamed_to_backup);
-        if (becomes_backup || is_anothers() && !moves_on)
+        // Sealing would make a fresh backup another file, under the hands of the caller who moves it on or replaces it.
+        let is_fresh_backup = |at: &At| {
+            let sketch = view.lookup(at.dir, &at.name).ok().and_then(|it| view.record(it.seen.object).sketch);
+            sketch.is_some_and(|it| {
+                it.draft == record.draft() && it.slots.iter().any(Slot::is_renamed_to_backup)
+            })
+        };
+        let names_backup =
+            || matches!(call, Call::Rename { from, to, .. } if is_fresh_backup(from) || is_fresh_backup(to));
+        if (becomes_backup || is_anothers() && !names_backup())
             && let Some(id) = record.draft().filter(|id| view.only_lingers(*id))
         {
             self.seal_after_waiting(id, journal);
