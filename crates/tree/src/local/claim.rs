@@ -9,12 +9,13 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Name, ObjectId, Place};
+use hawser_model::{Name, ObjectId, Place, Time};
 
 use super::edit::{Edit, SlotRef};
-use crate::View;
+use super::sketch::Slot;
 use crate::shown::face::{DRAFT, Face, Kept};
 use crate::view::{Directory, Thing};
+use crate::{Branch, View};
 
 impl Edit<'_, '_> {
     /// The slots of a thing that is about to leave its name. Unless the copies there were pinned, removing
@@ -60,10 +61,10 @@ impl Edit<'_, '_> {
     }
 
     /// The slots of a file that is about to be saved. A copy's name comes from its version, so if the file
-    /// is a copy it is pinned. So is any copy that is a draft, which could have as late a claim.
+    /// is a copy it is pinned. So is any copy that [awaits its rank](awaits_rank), which could have as late a claim.
     pub fn slots_to_save(&mut self, dir: &Directory, file: &Thing) -> Vec<SlotRef> {
         let key = self.tree.view().key(&file.leader().place.name).into_owned();
-        self.pin_copies(dir, &key, |_, copy| copy.ino() == file.ino() || copy.faces.iter().any(is_draft));
+        self.pin_copies(dir, &key, |_, copy| copy.ino() == file.ino() || copy.faces.iter().any(awaits_rank));
         self.slots_of(file)
     }
 
@@ -142,6 +143,41 @@ impl Edit<'_, '_> {
     pub fn wants(&self, face: &Face, dir: &Directory, name: &Name) -> bool {
         dir.members.contains(&face.place.parent) && self.tree.header.names.same(&face.place.name, name)
     }
+}
+
+impl Slot {
+    /// For a save that has lost its name before it is logged. It then ranks as the version that it was made from.
+    pub(super) fn give_up_claim(&mut self) {
+        let before = self.shown_before().filter(|it| it.claim != DRAFT).map(|it| (it.arrival, it.claim));
+        if let (Some((arrival, claim)), Some(now)) = (before, &mut self.now)
+            && (now.arrival, now.claim, now.apart) == (arrival, DRAFT, false)
+        {
+            now.claim = claim;
+        }
+    }
+}
+
+impl View<'_> {
+    /// Whether the conflict copy in `slot` would have the same name after being logged with the date `seconds`.
+    pub(super) fn is_named_for_good(&self, slot: &Slot, seconds: i64) -> bool {
+        slot.shown_before().zip(slot.now.as_ref()).is_some_and(|(before, now)| {
+            let goes_on = |it: Branch| {
+                (it.head.id, &it.place, it.arrival) == (before.seen.version, &now.place, now.arrival)
+                    && it.removal().is_none()
+            };
+            !awaits_rank(now)
+                && self.branch_of(before.seen).is_some_and(goes_on)
+                && now.author.time().date() == Time::from_parts(seconds, 0).date()
+        })
+    }
+}
+
+/// Whether sealing is going to decide how it ranks among those that want its place. As a conflict copy it must then be pinned.
+///
+/// A file that has only been saved where it was must not be. Other sites would see it leave its name before the file that has
+/// taken that has landed, or has even been logged.
+pub(super) fn awaits_rank(face: &Face) -> bool {
+    face.arrival.lamport == DRAFT || is_draft(face) && face.claim == DRAFT
 }
 
 /// Whether its label, and so any conflict name that it has, will change when it is sealed.

@@ -58,16 +58,21 @@ impl Tree<'_> {
     /// because a copy's name comes from its entry, and so would change under the user's eyes.
     pub fn seal(&mut self, id: DraftId, journal: &mut dyn Journal) {
         self.freeze_before_sealing(id);
+        let dated = self.view().draft(id).and_then(|draft| draft.dated);
+        let seconds = dated.map_or(self.now, |dated| dated.min(self.now)).parts().0;
         let Some(mut edit) = Edit::of_draft(self, id) else { return };
         // A copy may have merged with a file in another draft, which then joins. No object comes twice.
         let (mut record, mut has_pinned) = (0, false);
         while record < edit.records.len() {
             for slot in edit.slots_in(record) {
-                let slot = edit.slot(slot);
-                let Some(face) = slot.public().filter(|face| slot.is_ripe() && is_draft(face)) else {
+                let state = edit.slot(slot);
+                let Some(face) = state.public().filter(|face| state.is_ripe() && is_draft(face)) else {
                     continue;
                 };
-                if let Some(copy) = edit.tree.view().thing(face.ino).ok().filter(|it| !it.holds_place) {
+                if let Some(copy) = edit.tree.view().thing(face.ino).ok().filter(|it| !it.holds_place)
+                    && let state = edit.slot(slot).clone()
+                    && !edit.tree.view().is_named_for_good(&state, seconds)
+                {
                     let slots = edit.slots_of(&copy);
                     edit.pin(&slots, &copy.name);
                     has_pinned = true;

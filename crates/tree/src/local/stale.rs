@@ -4,7 +4,7 @@ use hawser_model::{Body, Content, Name, Passage, Place, Seen};
 use hawser_rules::{OldVersion, Stamp, Version, ends_like_a_backup};
 
 use super::Stray;
-use super::claim::is_draft;
+use super::claim::awaits_rank;
 use super::edit::{Edit, Inode, SlotRef, Source};
 use crate::shown::face::Face;
 use crate::shown::record::Adopted;
@@ -310,7 +310,8 @@ impl Edit<'_, '_> {
         let faces: Vec<Face> = slots.iter().map(|slot| self.face(*slot).clone()).collect();
         let face = faces.iter().min_by_key(|face| face.precedence()).expect("a thing has a face");
         self.displaced.push(face.body.clone());
-        if faces.iter().any(is_draft) {
+        slots.iter().for_each(|slot| self.slot(*slot).give_up_claim());
+        if slots.iter().any(|slot| awaits_rank(self.face(*slot))) {
             let shown = self.records.iter().flat_map(|(id, record)| record.faces(*id));
             let taken: Vec<Name> = shown.map(|face| face.place.name).collect();
             let name = self.tree.view().free_copy_name(dir, face, &taken.iter().collect::<Vec<_>>());
