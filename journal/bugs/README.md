@@ -2,12 +2,11 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (18)
+## Tried, and still open (17)
 
 - [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [first-save-through-duplicate-loses-its-name](first-save-through-duplicate-loses-its-name.md): After a crash, a program's first save through a duplicate is a copy, and the older version has the name
-- [full-disk-refuses-a-logs-rotation](full-disk-refuses-a-logs-rotation.md): On a full disk, rotating an open log fails
 - [full-lone-node-refuses-a-logs-rotation](full-lone-node-refuses-a-logs-rotation.md): On a lone node's full disk, rotating an open log fails
 - [hidden-append-by-flag-is-misplaced](hidden-append-by-flag-is-misplaced.md): A node that cannot look at a program puts its appends by `RWF_APPEND` in conflict copies
 - [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md): A writer cannot be killed while a living program's mapping of its file waits for a silent node
@@ -46,7 +45,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (793)
+## Fixed (794)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -229,6 +228,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [full-disk-during-flush-stalls-node](full-disk-during-flush-stalls-node.md): A node applied nothing after its metadata store had met a full disk in a flush
 - [full-disk-fails-a-reader](full-disk-fails-a-reader.md): A reader got the error of another program's mapping
 - [full-disk-loses-wal-commits](full-disk-loses-wal-commits.md): A reader on a full disk undid a database's commits
+- [full-disk-refuses-a-logs-rotation](full-disk-refuses-a-logs-rotation.md): On a full disk, rotating an open log to a free name failed
 - [full-primary-stops-all-sharing](full-primary-stops-all-sharing.md): A full disk at the primary stopped the other sites from sharing
 - [git-broken-by-conflict-copy](git-broken-by-conflict-copy.md): A conflict copy of a branch broke git at every site
 - [git-gc-takes-vessels-own-commits](git-gc-takes-vessels-own-commits.md): After `git gc` ashore, a vessel's repository has no commits until the pack has arrived
