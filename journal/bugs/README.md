@@ -45,7 +45,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (794)
+## Fixed (795)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -456,6 +456,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [opening-a-folder-outruns-unsent-writes](opening-a-folder-outruns-unsent-writes.md): Opening a folder showed bytes that were written over through a mapping, or on another node
 - [original-of-saved-copy-shows-no-conflict](original-of-saved-copy-shows-no-conflict.md): A file whose conflict copy had been saved showed no conflict
 - [original-returns-beside-restored-backup](original-returns-beside-restored-backup.md): Saves were given up when a machine started again beside its restored backup
+- [other-node-renames-refused-temporary](other-node-renames-refused-temporary.md): On a full disk, another node's rename put half a temporary file over a whole one
 - [other-nodes-rename-ignores-refused-save](other-nodes-rename-ignores-refused-save.md): A rename on another node goes ahead without writes that were refused
 - [other-nodes-rename-leaves-writes-behind](other-nodes-rename-leaves-writes-behind.md): A rename on another node leaves a file's last writes behind
 - [other-nodes-rewrite-drops-earlier-writes](other-nodes-rewrite-drops-earlier-writes.md): Rotating a log on one node dropped the lines that were staged on another

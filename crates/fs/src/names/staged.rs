@@ -88,7 +88,7 @@ impl FileSystem {
     }
 
     /// Saves, as unfinished, what programs on this node have written to a file.
-    pub(crate) async fn save_staged(&self, ino: Ino) -> Result<()> {
+    async fn save_written(&self, ino: Ino) -> Result<()> {
         for (_, file) in self.open_as(ino) {
             let database = file.state.lock().await.database;
             if let Some(database) = database.and_then(|it| self.0.files.get(it)) {
@@ -101,6 +101,20 @@ impl FileSystem {
             }
         }
         Ok(())
+    }
+
+    /// The same, for another node that is about to rename the file. If they are refused, a hold tells the site that it lacks them.
+    pub(crate) async fn save_staged(&self, ino: Ino) -> Result<()> {
+        let Err(error) = self.save_written(ino).await else { return Ok(()) };
+        for (_, file) in self.open_as(ino) {
+            let (turn, mut state) = (file.turn.lock().await, file.state.lock().await);
+            if state.holders.is_empty() && state.database.is_none() {
+                state.holders = state.unsaved.iter().flat_map(|it| it.writers.keys().copied()).collect();
+                drop(state);
+                self.show_instead(&file, &turn, None, false).await?;
+            }
+        }
+        Err(error)
     }
 
     /// Whether the saved file is whole, all that is staged here are appends, and its move replaces nothing.
@@ -125,7 +139,7 @@ impl FileSystem {
         self.note_no_write_under_way(ino);
         // A name that has just been vacated may cease to count while the save looks for room.
         let was_taken = self.needs_all_bytes(to);
-        if let Err(error) = self.save_staged(ino).await
+        if let Err(error) = self.save_written(ino).await
             && (was_taken || self.needs_all_bytes(to))
             && !(error == Errno::NOSPC && self.is_rotation(caller, ino, to).await)
         {
