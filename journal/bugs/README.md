@@ -26,7 +26,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
-- [crash-undoes-confirmed-delete](crash-undoes-confirmed-delete.md): A crash undoes a delete if the name was made again within 2 s
+- [crash-undoes-synced-removals](crash-undoes-synced-removals.md): A crash undoes a synced delete if its successor was open already, or is durable in part
 - [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
 - [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
 - [mirror-from-old-disk-keeps-what-source-closed](mirror-from-old-disk-keeps-what-source-closed.md): If the node that runs `import --mirror` is put back from an old disk, later passes can leave open what the source has closed
@@ -45,7 +45,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (795)
+## Fixed (796)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -145,6 +145,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [crash-copies-log-into-conflict-copy](crash-copies-log-into-conflict-copy.md): After a crash, a database's log was copied into its conflict copy
 - [crash-in-rewrite-drops-confirmed-attribute](crash-in-rewrite-drops-confirmed-attribute.md): A crash during a rewrite dropped an extended attribute that had been confirmed
 - [crash-swaps-file-and-copy](crash-swaps-file-and-copy.md): After a crash in a stale editor's save, a file and its copy change places
+- [crash-undoes-confirmed-delete](crash-undoes-confirmed-delete.md): A crash undid a synced delete if the name was then made again within 2 s
 - [crossed-links-close-each-other-beside-twins](crossed-links-close-each-other-beside-twins.md): The copy of a site that stays gets no link after its twin is switched off
 - [cut-off-node-copies-to-old-end](cut-off-node-copies-to-old-end.md): On a node that was cut off, one `copy_file_range` stopped at the file's old end
 - [cut-off-node-maps-old-version](cut-off-node-maps-old-version.md): A mapping on a running node that had no lease showed an old version

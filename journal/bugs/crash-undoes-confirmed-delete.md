@@ -1,8 +1,10 @@
-# A crash undoes a delete if the name was made again within 2 s
-Status: open
+# A crash undid a synced delete if the name was then made again within 2 s
+Status: fixed
 
 **Found by** an independent test of a suspicion.
-**How it showed.** A job deletes yesterday's result, so that nobody can take it for today's, and syncs the directory. Another node sees that it is gone. The job opens the new result, and its node, one of three, is killed. Yesterday's result is back under the name. In the control the job waits 4 s before it opens the new one.
-**Cause,** by reading. crates/tree/src/local/hold.rs, `leave_unfinished`: a file that refills a name within 2 s is half of a rewrite (`Fate::SetAside`), and the delete is undone with it.
-**Fix.** None has been tried.
-**Test.** `tests/defects/suspected/crash-undoes-confirmed-delete.sh`, which is expected to fail.
+**How it showed.** A job deleted yesterday's result and synced the directory. It opened the new result, and its node was killed. Yesterday's result was back under the name.
+**Cause.** A file that refills a name within 2 s is half of a rewrite, and the delete was undone with it. The sync of a directory did nothing.
+**Fix.** It now confirms what its user has taken from names there (`confirm_removals`). Another user's sync does not count, or it could cost an editor its last whole version.
+[Two variants](crash-undoes-synced-removals.md) are open.
+**Test.** `tests/defects/suspected/crash-undoes-confirmed-delete.sh`.
+**Cost.** The sync of a directory waits for a majority, and takes a round of the site log if it confirms anything. One new command.

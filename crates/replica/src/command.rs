@@ -132,6 +132,13 @@ pub enum Command {
     LandDelivered(Seen),
     /// Like [`Self::Lose`] at the primary, for versions that are only damaged, and so go on being shown there.
     Disown(Vec<(Seen, Option<Seen>)>),
+    /// A user has synced a directory.
+    SyncDir {
+        /// The user.
+        uid: u32,
+        /// The directory.
+        dir: hawser_tree::Ino,
+    },
 }
 
 /// What a command returns.
@@ -335,6 +342,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             readers.iter().for_each(|reader| tree.hold_if_unseen(at, *reader))
         }
         Command::CopyStrays(records) => records.iter().for_each(|record| tree.copy_strays(*record, writer)),
+        Command::SyncDir { uid, dir } => tree.confirm_removals(*uid, *dir),
         Command::NodeGone(node) => tree.node_gone(*node, writer),
         Command::Locked(ino, is_locked) => tree.set_locked(*ino, *is_locked),
         Command::Land(versions) => writer.land(tree, versions),

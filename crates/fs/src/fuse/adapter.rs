@@ -382,8 +382,12 @@ impl fuser::Filesystem for Adapter {
     }
 
     /// Every change to a directory was durable when it returned, but for a new file, which is so with its first save.
-    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        reply.ok()
+    fn fsyncdir(&self, req: &Request, id: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        if annex::has(id) {
+            return reply.ok();
+        }
+        let (fs, caller) = (self.fs.clone(), caller(req));
+        self.run(req, Change, async move { fs.sync_dir(caller, ino(id)).await }, reply, done)
     }
 
     fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {

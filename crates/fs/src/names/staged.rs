@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use hawser_model::{Body, Content};
+use hawser_replica::Command;
 use hawser_site::{Role, Site};
 use hawser_tree::{At, Fate, Ino, is_lock_name};
 
@@ -78,6 +79,15 @@ impl FileSystem {
             file.removal.by_this_node.store(0, SeqCst);
         }
         outcome
+    }
+
+    /// `fsync` of a directory: see [`Command::SyncDir`].
+    pub async fn sync_dir(&self, caller: Caller, dir: Ino) -> Result<()> {
+        let site = &self.0.site;
+        if site.fresh().await.tree().unsynced_removals(caller.uid, dir).is_empty() {
+            return Ok(());
+        }
+        site.execute(Command::SyncDir { uid: caller.uid, dir }).await.map(drop).map_err(|_| Errno::IO)
     }
 
     /// What is open here of the file that is shown as `ino`, each under the number that the site knows it by.

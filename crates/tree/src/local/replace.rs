@@ -1,7 +1,7 @@
 //! Saves by replacement: a *new* file that takes a name is the next version of the file that has, or
 //! just had, that name. Any other file that takes a name has only moved there, and stays the file that it was.
 
-use hawser_model::{Name, Seen};
+use hawser_model::{Name, ObjectId, Seen};
 use hawser_rules::{ends_like_a_backup, is_backup_of};
 
 use super::draft::REFILL_MS;
@@ -10,9 +10,9 @@ use super::save::UNLINKED_SLOTS;
 use crate::local::sketch::{Before, Hold, Slot, Vacancy};
 use crate::shown::face::Face;
 use crate::shown::record::Maker;
-use crate::storage::{Key, Table, load};
+use crate::storage::{Key, Table, decode_row, load};
 use crate::view::{Directory, Thing};
-use crate::{At, Ino, View};
+use crate::{At, Ino, Tree, View};
 
 /// The most names that a file may leave before its draft is sealed.
 const MAX_VACANCIES: usize = 4;
@@ -23,7 +23,41 @@ const STICKY: u16 = 0o1000;
 /// A slot that has left some name, and which of its vacancies that is.
 pub(super) type Left = (SlotRef, usize);
 
+impl Vacancy {
+    fn awaits_sync(&self, uid: u32, dir: &Directory) -> bool {
+        self.makes_way && self.uid == Some(uid) && dir.members.contains(&self.face.place.parent)
+    }
+}
+
+impl Tree<'_> {
+    /// The user has synced `dir`, so what they have taken from names there no longer makes way for a save. No draft changes by that.
+    pub fn confirm_removals(&mut self, uid: u32, dir: Ino) {
+        let Ok(directory) = self.view().directory(dir) else { return };
+        for object in self.view().unsynced_removals(uid, dir) {
+            let mut record = self.view().record(object);
+            let left = record.sketch.iter_mut().flat_map(|it| &mut it.slots).flat_map(|it| &mut it.vacancies);
+            left.filter(|it| it.awaits_sync(uid, &directory)).for_each(|it| it.makes_way = false);
+            self.store(object, record);
+        }
+    }
+}
+
 impl View<'_> {
+    /// The objects that [`Tree::confirm_removals`] would change.
+    pub fn unsynced_removals(&self, uid: u32, dir: Ino) -> Vec<ObjectId> {
+        let Ok(dir) = self.directory(dir) else { return Vec::new() };
+        let mut objects = Vec::new();
+        for prefix in dir.members.iter().map(|member| Key::of(*member)) {
+            let rows = self.rows.scan(Table::Vacancies, prefix.as_ref(), prefix.as_ref());
+            objects.extend(rows.flat_map(|(_, row)| decode_row::<Vec<ObjectId>>(Table::Vacancies, &row)));
+        }
+        objects.retain(|object| {
+            let slots = self.record(*object).sketch.into_iter().flat_map(|sketch| sketch.slots);
+            slots.flat_map(|slot| slot.vacancies).any(|left| left.awaits_sync(uid, &dir))
+        });
+        objects
+    }
+
     /// Whether a file that the log never had has only just made way under a name. It cannot come back, so it has no [`Vacancy`].
     pub fn was_just_left_by_new_file(&self, At { dir, name }: &At) -> bool {
         let until_ms = |dir| load::<u64>(self.rows, Table::Unlinked, self.key_of_left(&dir, name));
