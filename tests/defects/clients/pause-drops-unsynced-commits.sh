@@ -2,14 +2,14 @@
 # Harm: lost data
 # Promise: P7
 # Needs: one node of three is paused for over 10 s. Nothing crashes.
-# Story: As pause-drops-exclusive-commits, with `synchronous=off`: in each journal mode, after a checkpoint, and after a transaction
+# Story: As pause-drops-exclusive-commits, with `synchronous=off`: in three journal modes, after a checkpoint, and after a transaction
 #   that has written pages twice. The control has `synchronous=full`.
 # Cause: crates/fs/src/sqlite/unsynced.rs heard of a commit only by an unlock.
 # shellcheck source=tests/defects/lib.sh
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen:3
-A=$(mnt bergen-3) B=$(mnt bergen-2) setting=off ways="delete persist wal wal-restarted wal-spilled"
+A=$(mnt bergen-3) B=$(mnt bergen-2) setting=off ways=${WAYS:-delete persist wal wal-restarted wal-spilled}
 control && setting=full
 must save "$A/witness" x
 program writer
