@@ -41,6 +41,10 @@ impl FileSystem {
     /// Whether an `fsync` through `handle` makes the file whole. A program may write through one open and sync through another.
     pub(crate) async fn syncs_for_all(&self, handle: &Handle, _: &Turn<'_>) -> bool {
         let state = handle.file.state.lock().await;
+        // Its writer may have been killed, and its journal has yet to be rolled back.
+        if state.is_database_itself() && !handle.has_part_in(&state) {
+            return false;
+        }
         let is_left = |id: &HandleId| {
             state.database.is_none()
                 && !self.speaks_for(handle, *id, &state)

@@ -4,6 +4,7 @@
 //! of a crash, and writes it into the database: even a program that only reads. So other sites are never
 //! sent these [companions](Companion) while the database is in use. They get the database alone, whole:
 //! after each transaction if it has a journal, and every few seconds with its log's commits copied in.
+//! A transaction ends when its journal is removed or voided. No `fsync` ends it, not even SQLite's own.
 //! `journal/locks-and-other-sites.md` has the reasons.
 
 mod backoff;
@@ -30,7 +31,7 @@ pub(crate) use self::closing::clear_up_after_dead_nodes;
 pub(crate) use self::index::{Index, IndexMemory};
 use crate::error::Cause;
 use crate::locks::lost::lock_is_lost;
-use crate::open::file::OpenFile;
+use crate::open::file::{OpenFile, State};
 use crate::open::handles::Handle;
 use crate::{Errno, FileSystem, LockRequest, Result};
 
@@ -64,6 +65,13 @@ pub(crate) fn is_on_database(request: &LockRequest) -> bool {
     request.family == Family::Posix && request.range == SHARED_BYTES
 }
 
+impl State {
+    /// Whether it has been written as a database, and not as a companion.
+    pub fn is_database_itself(&self) -> bool {
+        self.database == Some(self.item.ino)
+    }
+}
+
 impl FileSystem {
     pub(crate) fn role_of(&self, file: &Item) -> Role {
         let rows = self.0.site.view();
@@ -89,11 +97,12 @@ impl FileSystem {
             return Role::default();
         }
         let [journal, wal] = [Companion::Journal, Companion::Wal].map(|it| view.companion_of(&place, it));
+        let may_roll_back = |it: &Item| it.body.bytes_apart().is_some() && view.is_being_written(it.ino);
         Role {
             database: journal.as_ref().or(wal.as_ref()).map(|_| file.ino),
             companion: None,
             is_disposable: false,
-            stays_here: wal.is_some(),
+            stays_here: wal.is_some() || journal.as_ref().is_some_and(may_roll_back),
             claims: place == file.place
                 && journal.iter().chain(&wal).any(|companion| companion.author == view.site()),
         }

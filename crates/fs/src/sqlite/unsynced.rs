@@ -47,10 +47,11 @@ impl FileSystem {
         stage: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let step = self.step_of(handle, edit).await;
-        if let Some(database) = step.voids_for.and_then(|it| self.0.files.get(it))
+        let database = step.voids_for.and_then(|it| self.0.files.get(it));
+        if let Some(database) = &database
             && database.state.lock().await.unsaved.is_some()
         {
-            self.save_with_companions(&database).await?;
+            self.save_with_companions(database).await?;
         }
         stage.await?;
         if !step.commits {
@@ -58,7 +59,11 @@ impl FileSystem {
         }
         self.save_or_keep(&handle.file).await?;
         // They may have been thrown away just before that.
-        handle.file.state.lock().await.abandoned.get(&handle.id).map_or(Ok(()), |error| Err(*error))
+        handle.file.state.lock().await.abandoned.get(&handle.id).map_or(Ok(()), |error| Err(*error))?;
+        if let Some(database) = database {
+            self.call_whole(&database, &database.turn.lock().await).await;
+        }
+        Ok(())
     }
 
     async fn step_of(&self, handle: &Handle, edit: &Edit) -> Step {
