@@ -70,7 +70,10 @@ impl FileSystem {
             return self.show_instead(file, turn, None, false).await;
         }
         self.release_finished_save(file, turn).await;
-        let saved = self.save_despite_other_nodes(file, occasion).await;
+        let saved = match self.save_journal_of(file, turn).await {
+            Ok(()) => self.save_despite_other_nodes(file, occasion).await,
+            refused => refused,
+        };
         if saved.is_err() {
             let State { unsaved, progress, .. } = &mut *file.state.lock().await;
             unsaved.iter().flat_map(|it| it.writers.keys()).for_each(|id| progress.set_half_way(*id, true));

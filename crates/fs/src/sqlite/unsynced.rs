@@ -14,6 +14,7 @@ use super::pages::{Pages, word};
 use super::wal::FRAME_HEADER_BYTES;
 use crate::open::file::OpenFile;
 use crate::open::handles::Handle;
+use crate::open::save::Turn;
 use crate::{Edit, FileSystem, Result};
 
 /// Whether a write to a log completes a commit `frame`. SQLite writes a frame's header and its page apart.
@@ -110,6 +111,17 @@ impl FileSystem {
             return Ok(());
         };
         self.save_or_keep(&wal).await
+    }
+
+    /// Call it before any save. Whoever asks for that, a database's new pages must not be durable before the journal that undoes them.
+    pub(crate) async fn save_journal_of(&self, file: &OpenFile, _: &Turn<'_>) -> Result<()> {
+        let state = file.state.lock().await;
+        let database = state.database.filter(|_| state.is_database_itself() && state.unsaved.is_some());
+        drop(state);
+        let Some(journal) = database.and_then(|it| self.open_companion(it, Companion::Journal)) else {
+            return Ok(());
+        };
+        Box::pin(self.save_if_written(&journal, &journal.turn.lock().await)).await
     }
 
     /// Saves a database after what could repair it. It cannot change in between.
