@@ -184,6 +184,7 @@ impl FileSystem {
                 state.progress.note_unlock(handle.id);
                 drop(state);
                 self.finish_unlocked(file).await;
+                self.forget_idle_database(file).await;
             }
         }
         handle.backoff.lock().note_answer(Instant::now());
@@ -210,6 +211,7 @@ impl FileSystem {
         }
         self.0.site.unlock(handle.file.ino, family, owner, range).await;
         self.finish_unlocked(&handle.file).await;
+        self.forget_idle_database(&handle.file).await;
         saved
     }
 

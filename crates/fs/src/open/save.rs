@@ -496,6 +496,7 @@ impl FileSystem {
         let is_broken_off = has_failed
             && (state.progress.told.fate == Fate::SetAside || has_emptied && state.database.is_none());
         self.stop_holding(handle, state, turn, is_broken_off || is_shared_half).await;
+        self.forget_idle_database(&handle.file).await;
     }
 
     /// What `handle` has written is as finished as it will be.

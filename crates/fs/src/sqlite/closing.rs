@@ -75,6 +75,15 @@ impl FileSystem {
         saved
     }
 
+    /// Call it when a lock or a hold has ended. Once SQLite has done with a database, whoever writes it next has no journal to repair it.
+    pub(crate) async fn forget_idle_database(&self, file: &OpenFile) {
+        let mut state = file.state.lock().await;
+        let is_whole = state.is_database_itself() && state.holders.is_empty() && state.unsaved.is_none();
+        if is_whole && !self.0.site.is_locked_here(file.ino) {
+            state.database = None;
+        }
+    }
+
     /// The database that `file` is or belongs to, if that has a log or a journal.
     fn database_with_companion(&self, file: &Item) -> Option<Files> {
         let rows = self.0.site.view();
