@@ -453,9 +453,11 @@ impl View<'_> {
         place.is_some_and(|place| self.is_log_left_beside(&place))
     }
 
+    /// It need not have its name just now. When a lock ends, another site's may take that until it is frozen again.
     fn is_log_left_beside(&self, place: &Place) -> bool {
-        let companions = [Companion::Journal, Companion::Wal].map(|kind| self.companion_of(place, kind));
-        companions.iter().flatten().any(|it| self.writing(it.ino).is_some_and(|it| it.fate == Fate::Kept))
+        let places = [Companion::Journal, Companion::Wal].map(|kind| kind.place_beside(place));
+        let mut companions = places.iter().flatten().flat_map(|place| self.tenants_at(place));
+        companions.any(|it| self.writing(it.ino).is_some_and(|it| it.fate == Fate::Kept))
     }
 
     /// The file that another site has put in the place of `ino`, which was last shown at `place`.
