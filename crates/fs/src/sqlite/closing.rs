@@ -176,11 +176,13 @@ impl FileSystem {
             return Ok(());
         }
 
+        let (fs, dir) = (self.clone(), premises.first().map_or(Ino::ROOT, |(at, _)| at.dir));
+        let is_there = move |path: &[u8]| journal::has_super_journal(&fs.0.site.view().tree(), dir, path);
         let recover = move |store: &Store| match kind {
             Companion::Wal if wal::is_sqlite(store, old, pages)? => {
                 wal::checkpointed(store, old, pages).map(Some)
             }
-            Companion::Journal => Ok(journal::rolled_back(store, old, pages)?.map(Some)),
+            Companion::Journal => journal::rolled_back(store, old, pages, is_there),
             _ => Ok(None),
         };
         let Some(recovered) = self.build_on(&[old, pages], recover).await? else { return Ok(()) };
