@@ -162,7 +162,8 @@ impl FileSystem {
         match (set.size, handle) {
             (Some(size), Some(handle)) => {
                 self.write_as(caller, handle);
-                self.edit(handle, Edit::Truncate(size), set.drop_set_id).await?
+                let cut = self.edit(handle, Edit::Truncate(size), set.drop_set_id);
+                self.saving_commits(&*self.0.handles.get(handle)?, &Edit::Truncate(size), cut).await?
             }
             (Some(size), None) => {
                 let handle =
