@@ -192,7 +192,8 @@ impl FileSystem {
             let claim = files.holds_place && matches!(left_by, LeftBy::Program(_));
             calls.push(Call::Save(Save { claim, ..Save::new(database.ino, saved.content, now()) }));
         }
-        calls.extend(premises.iter().skip(1).map(|(at, _)| Call::Unlink(at.clone(), None)));
+        // The log goes last, since that lets through what other sites have done to the index.
+        calls.extend(premises.iter().skip(1).rev().map(|(at, _)| Call::Unlink(at.clone(), None)));
         let unlocked = files.all().map(|file| file.ino).collect();
         let plan = Plan { premises, unlocked, calls, clears_up: true, ..Plan::default() };
         match site.execute(Command::CarryOut { uid: database.attrs.uid, plan }).await {
