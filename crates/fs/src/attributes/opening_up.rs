@@ -128,6 +128,7 @@ impl FileSystem {
         };
         for file in self.0.files.all().into_iter().filter(|file| is_meant(file)) {
             if file.state.lock().await.database.is_some() {
+                self.share_all_commits(&file).await?;
                 continue;
             }
             self.collect_mapped_pages(&file).await;

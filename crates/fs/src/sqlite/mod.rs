@@ -167,6 +167,14 @@ impl FileSystem {
         }
     }
 
+    /// The same at once, if `file` is a database that is in use with a log, or that log.
+    pub(crate) async fn share_all_commits(&self, file: &OpenFile) -> Result<()> {
+        let beside = self.open_companion(file.ino, Companion::Wal);
+        let wal = beside.as_deref().unwrap_or(file);
+        let Some(database) = self.database_using(wal).await else { return Ok(()) };
+        self.try_to_share_commits(&database, wal).await
+    }
+
     async fn try_to_share_commits(&self, database: &OpenFile, wal: &OpenFile) -> Result<()> {
         let site = &self.0.site;
         // With both turns neither file changes, so they are saved as a killed program would leave them.
