@@ -22,10 +22,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (21)
+## Open, and not reached (22)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
+- [copied-log-goes-into-another-sites-database](copied-log-goes-into-another-sites-database.md): A log that is copied in goes into another site's database
 - [crash-undoes-synced-removals](crash-undoes-synced-removals.md): A crash undoes a synced delete if its successor was open already, or is durable in part
 - [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
 - [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
@@ -46,7 +47,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (796)
+## Fixed (807)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -67,6 +68,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [appends-torn](appends-torn.md): One long append was cut in two by another node's
 - [archived-database-blocks-its-successor](archived-database-blocks-its-successor.md): An archived database blocks its successor
 - [asynchronous-append-is-scrambled](asynchronous-append-is-scrambled.md): A long append through `io_uring` landed in the wrong order
+- [attached-databases-journal-undoes-another-sites-commit](attached-databases-journal-undoes-another-sites-commit.md): The journal of an attached database undid another site's commit
 - [attributes-wedge-node](attributes-wedge-node.md): Extended attributes spent a full disk's reserve, and the node stopped
 - [background-step-publishes-half-its-jobs-output](background-step-publishes-half-its-jobs-output.md): A job's background step sent half of the job's output to other sites
 - [backup-drops-history-in-a-short-cut](backup-drops-history-in-a-short-cut.md): A short cut made a backup leave out history in silence
@@ -112,6 +114,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [busy-node-sends-old-version](busy-node-sends-old-version.md): `sendfile` can miss another node's save while its own node keeps saving that file
 - [busy-node-strands-program-in-moved-directory](busy-node-strands-program-in-moved-directory.md): A program got `ESTALE` for good if its directory was moved out of a busy parent
 - [bystander-saves-truncation](bystander-saves-truncation.md): Another program's close published a truncation as an empty file
+- [bystanders-fsync-publishes-half-a-transaction](bystanders-fsync-publishes-half-a-transaction.md): Another program's `fsync` sent half a transaction to other sites
 - [calls-fail-with-estale](calls-fail-with-estale.md): `chmod` and `O_CREAT` could fail with `ESTALE`
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
 - [changing-nodes-under-load-loses-saves](changing-nodes-under-load-loses-saves.md): Growing, replacing and shrinking a site under load lost its history
@@ -159,6 +162,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [damaged-old-version-blocks-wait-behind-pause](damaged-old-version-blocks-wait-behind-pause.md): A damaged old version blocks `wait` behind a pause
 - [damaged-save-at-primary-blocks-waits](damaged-save-at-primary-blocks-waits.md): A save that is partly damaged at the primary holds up other sites' waits
 - [damaged-unapplied-entry-stops-lone-node](damaged-unapplied-entry-stops-lone-node.md): A bad bit in a recent log entry stops a lone node after a power cut
+- [database-copy-is-parted-from-its-hot-journal](database-copy-is-parted-from-its-hot-journal.md): Another site's empty journal kept a database from being recovered
 - [database-is-shown-with-its-successors-log](database-is-shown-with-its-successors-log.md): A database was shown beside the log of its next version
 - [database-reader-dies-of-sigbus](database-reader-dies-of-sigbus.md): A reader of a database in WAL mode dies of SIGBUS
 - [database-regains-its-name-without-its-log](database-regains-its-name-without-its-log.md): A database got its name back without its log, and lost its commits
@@ -211,6 +215,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [failed-flush-test-races-with-the-flush](failed-flush-test-races-with-the-flush.md): The test of commits after a failed flush raced with that flush for the last free blocks
 - [failed-index-rebuild-deletes-all-packs](failed-index-rebuild-deletes-all-packs.md): A rebuild of the content index that failed made the node delete all its packs
 - [failed-journal-sync-is-forgotten](failed-journal-sync-is-forgotten.md): A failed sync of the metadata's journal was forgotten at the next start
+- [far-reader-strands-a-databases-log](far-reader-strands-a-databases-log.md): A reader at another site kept a dead program's commits from ever leaving
 - [fchmod-on-old-handle-is-dropped](fchmod-on-old-handle-is-dropped.md): `fchmod` on a file that another site had replaced was dropped
 - [fetch-of-database-shows-nothing](fetch-of-database-shows-nothing.md): `fetch` of a database succeeded and left the old one in sight
 - [fetch-passes-over-old-revision](fetch-passes-over-old-revision.md): `fetch` of an old revision succeeds without fetching the new one
@@ -251,6 +256,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [history-through-link-denies-the-file](history-through-link-denies-the-file.md): `history` denied a file whose path led through a symbolic link
 - [hung-disk-keeps-its-locks](hung-disk-keeps-its-locks.md): A node whose disk hung kept its locks for ever
 - [idle-call-renames-held-back-file](idle-call-renames-held-back-file.md): A call that changed nothing renamed a file
+- [idle-connection-lets-half-a-copy-take-the-name](idle-connection-lets-half-a-copy-take-the-name.md): Half a copy replaced a database that had an idle connection
+- [idle-connection-lets-refused-copy-wreck-database](idle-connection-lets-refused-copy-wreck-database.md): A refused copy wrecked a database that had an idle connection
 - [idle-connection-writes-into-anothers-database](idle-connection-writes-into-anothers-database.md): An idle connection writes into another site's version of a database
 - [idle-emptier-holds-back-anothers-save](idle-emptier-holds-back-anothers-save.md): An idle program that had emptied a file held back another's whole save
 - [idle-writer-undoes-anothers-save](idle-writer-undoes-anothers-save.md): A program that had written to a file and sat idle kept another's whole save from other sites, and a restart undid it
@@ -389,6 +396,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [moved-directory-shows-twice](moved-directory-shows-twice.md): A directory that two sites had moved also stayed, empty, where it had been
 - [msync-confirms-discarded-writes](msync-confirms-discarded-writes.md): `msync` succeeded for pages that had been thrown away
 - [neighbours-sweep-shared-parts](neighbours-sweep-shared-parts.md): On a tight disk, a new gateway fetched a large file from its start
+- [new-databases-journal-empties-its-namesake](new-databases-journal-empties-its-namesake.md): A new database's journal emptied another site's of the same name
 - [new-disk-forgets-lost-lock](new-disk-forgets-lost-lock.md): After its node's disk was replaced, a program that had lost its lock could save
 - [new-disk-forgets-stale-editor](new-disk-forgets-stale-editor.md): After its node's disk was replaced, an editor overwrote a version that it had not seen
 - [new-disks-drop-history](new-disks-drop-history.md): Replacing a fairly full site's disks drops protected versions
@@ -451,6 +459,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [open-folder-refuses-other-nodes-stream](open-folder-refuses-other-nodes-stream.md): An open folder refuses another node's stream
 - [open-log-lost-on-clean-stop](open-log-lost-on-clean-stop.md): A log that stayed open was lost at a clean stop
 - [opened-home-shows-what-was-deleted-in-private](opened-home-shows-what-was-deleted-in-private.md): Opening a home folder showed what had been deleted there in private
+- [opening-a-database-outruns-its-commit](opening-a-database-outruns-its-commit.md): Opening up a database let others read rows that had been deleted
 - [opening-a-folder-opens-its-past](opening-a-folder-opens-its-past.md): Opening a folder opened what had been deleted or saved over in it
 - [opening-a-folder-outruns-silent-node](opening-a-folder-outruns-silent-node.md): Opening a folder showed bytes that were written over on a node that cannot save
 - [opening-a-folder-outruns-the-delete](opening-a-folder-outruns-the-delete.md): Opening a folder showed other sites what had just been removed from it
@@ -462,6 +471,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [other-nodes-rename-ignores-refused-save](other-nodes-rename-ignores-refused-save.md): A rename on another node goes ahead without writes that were refused
 - [other-nodes-rename-leaves-writes-behind](other-nodes-rename-leaves-writes-behind.md): A rename on another node leaves a file's last writes behind
 - [other-nodes-rewrite-drops-earlier-writes](other-nodes-rewrite-drops-earlier-writes.md): Rotating a log on one node dropped the lines that were staged on another
+- [other-sites-read-uncommitted-transaction](other-sites-read-uncommitted-transaction.md): Other sites read a transaction that was never committed
 - [other-spelling-changes-working-directory](other-spelling-changes-working-directory.md): Where case is ignored, another user's spelling changes what `getcwd` says, and git then sees no changes
 - [other-threads-file-turns-reload-into-conflict](other-threads-file-turns-reload-into-conflict.md): Another thread's new file turns an editor's reload into a conflict
 - [overlapping-locks-withhold-all-later-saves](overlapping-locks-withhold-all-later-saves.md): After two locks had overlapped once, no unlock sent the file to other sites
@@ -475,10 +485,12 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [patch-overwrites-own-conflict-copy](patch-overwrites-own-conflict-copy.md): A patch wiped out its own program's conflict copy
 - [patched-header-publishes-half-a-save](patched-header-publishes-half-a-save.md): Half a save was published if its program had closed a duplicate while the file was still empty
 - [patcher-publishes-half-a-rewrite](patcher-publishes-half-a-rewrite.md): Patching and syncing a file that another program was overwriting in place sent the half to other sites
+- [pause-after-checkpoint-corrupts-database](pause-after-checkpoint-corrupts-database.md): A pause after a checkpoint corrupted a database
 - [pause-drops-confirmed-commits](pause-drops-confirmed-commits.md): A pause loses commits that SQLite has confirmed
 - [pause-drops-exclusive-commits](pause-drops-exclusive-commits.md): A pause lost unsynced commits of a connection that never unlocks
 - [pause-in-a-save-sends-edit-to-backup](pause-in-a-save-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the node was paused
 - [pause-removes-exclusive-lock-file](pause-removes-exclusive-lock-file.md): An `O_EXCL` lock file vanished with its paused node, and came back
+- [pause-rolls-back-commit-beside-open-query](pause-rolls-back-commit-beside-open-query.md): A pause rolled back a commit that was made beside an open query
 - [pause-undoes-chmod-of-file-being-rewritten](pause-undoes-chmod-of-file-being-rewritten.md): After a pause, a `chmod` of a file that was being rewritten was undone
 - [pause-undoes-closed-truncation](pause-undoes-closed-truncation.md): After a pause, a file that was emptied and closed had its old bytes again
 - [pause-unprotects-running-program](pause-unprotects-running-program.md): After a pause of its node a running program can be overwritten
