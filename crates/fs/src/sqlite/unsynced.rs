@@ -52,7 +52,12 @@ impl FileSystem {
         if let Some(database) = &database
             && database.state.lock().await.unsaved.is_some()
         {
-            self.save_with_companions(database).await?;
+            let saved = self.save_if_written(database, &self.turn_to_save(database).await).await;
+            // The commit waits for room together with its pages.
+            if step.commits && database.is_kept().await {
+                return stage.await;
+            }
+            saved?;
         }
         stage.await?;
         if !step.commits {
