@@ -136,8 +136,14 @@ impl Tree<'_> {
             .flat_map(|(_, slots)| slots)
             .map(|(slot, face)| [slot.shown_before(), face.as_ref()].map(|it| it.map(|it| &it.place)));
         let listed = places.filter(|[was, is]| was != is).flatten().flatten().map(|it| it.parent).collect();
+        let replaced = |(slot, face): &(Slot, Option<Face>)| {
+            let (was, is) = slot.shown_before().zip(face.as_ref())?;
+            (was.ino != is.ino).then_some((is.seen.object, is.place.parent))
+        };
+        let replaced = Vec::from_iter(sealed.iter().flat_map(|(_, slots)| slots).filter_map(replaced));
         sealed.into_iter().for_each(|(object, slots)| self.thaw(id, object, slots));
         self.repeat_dates(&listed, uid, journal);
+        self.log_ended_dates(&replaced, uid, journal);
     }
 
     /// Logs a draft's `ops` as `uid`'s entry, but another user's deletes as that user's. Who deleted a file decides how long
