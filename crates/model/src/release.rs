@@ -23,9 +23,11 @@ impl Level {
     /// Adds the call by which an append goes to a site's own side of a conflict.
     pub const OWN_SIDES: Self = Self(3);
     /// Adds [`crate::Action::Backdate`].
-    pub const BACKDATING: Self = Self(3);
+    pub const BACKDATING: Self = Self(4);
     /// Adds [`crate::Action::Heir`].
-    pub const HEIRS_OF_FOLDERS: Self = Self(3);
+    pub const HEIRS_OF_FOLDERS: Self = Self(4);
+    /// Adds the claim of an NFS server on a file that it has written.
+    pub const NFS_CLAIMS: Self = Self(4);
     /// Adds [`crate::AttrChange::ModeOfList`].
     pub const MODES_OF_LISTS: Self = Self(3);
 }
@@ -46,7 +48,7 @@ pub struct Release {
 impl Release {
     /// This program. Those before level 2 cannot negotiate.
     pub const THIS: Self = Self {
-        highest: Level(3),
+        highest: Level(4),
         lowest: Level(2),
         version: [
             number(env!("CARGO_PKG_VERSION_MAJOR")),

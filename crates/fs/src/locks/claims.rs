@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use hawser_model::NodeId;
+use hawser_model::{Level, NodeId};
 use hawser_site::{Family, Fence, Lock, Mode, Site, View};
 use hawser_tree::{At, Ino};
 use parking_lot::Mutex;
@@ -63,11 +63,13 @@ pub enum Use {
 }
 
 impl Use {
-    pub(crate) fn of(access: Access, process: Option<Process>) -> Option<Self> {
+    pub(crate) fn of(access: Access, process: Option<Process>, level: Level) -> Option<Self> {
         match (access.write || access.truncate, process.is_some_and(Process::is_samba)) {
             _ if access.execute => Some(Self::Run),
             (true, true) => Some(Self::SambaWrite),
-            (true, false) if process.is_some_and(Process::is_nfs_server) => Some(Self::NfsWrite),
+            (true, false) if level >= Level::NFS_CLAIMS && process.is_some_and(Process::is_nfs_server) => {
+                Some(Self::NfsWrite)
+            }
             (true, false) => Some(Self::Write),
             (false, true) => Some(Self::SambaRead),
             (false, false) => None,

@@ -125,7 +125,7 @@ impl FileSystem {
         access: Access,
     ) -> Result<Opened> {
         let (site, process) = (&self.0.site, self.0.threads.process_of(caller.thread));
-        let wanted = Use::of(access, process);
+        let wanted = Use::of(access, process, hawser_tree::level(&site.view()));
         if let Some(wanted) = wanted {
             self.announce_if_samba(wanted).await;
         }
