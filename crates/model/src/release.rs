@@ -26,6 +26,8 @@ impl Level {
     pub const BACKDATING: Self = Self(4);
     /// Adds [`crate::Action::Heir`].
     pub const HEIRS_OF_FOLDERS: Self = Self(4);
+    /// Adds the command by which the sync of a directory confirms deletes.
+    pub const DIRECTORY_SYNCS: Self = Self(4);
     /// Adds the claim of an NFS server on a file that it has written.
     pub const NFS_CLAIMS: Self = Self(4);
     /// Adds [`crate::AttrChange::ModeOfList`].

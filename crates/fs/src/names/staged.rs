@@ -84,7 +84,10 @@ impl FileSystem {
     /// `fsync` of a directory: see [`Command::SyncDir`].
     pub async fn sync_dir(&self, caller: Caller, dir: Ino) -> Result<()> {
         let site = &self.0.site;
-        if site.fresh().await.tree().unsynced_removals(caller.uid, dir).is_empty() {
+        let rows = site.fresh().await;
+        if rows.tree().level() < hawser_model::Level::DIRECTORY_SYNCS
+            || rows.tree().unsynced_removals(caller.uid, dir).is_empty()
+        {
             return Ok(());
         }
         site.execute(Command::SyncDir { uid: caller.uid, dir }).await.map(drop).map_err(|_| Errno::IO)
