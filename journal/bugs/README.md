@@ -46,7 +46,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (808)
+## Fixed (812)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -71,6 +71,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [attributes-wedge-node](attributes-wedge-node.md): Extended attributes spent a full disk's reserve, and the node stopped
 - [background-step-publishes-half-its-jobs-output](background-step-publishes-half-its-jobs-output.md): A job's background step sent half of the job's output to other sites
 - [backup-drops-history-in-a-short-cut](backup-drops-history-in-a-short-cut.md): A short cut made a backup leave out history in silence
+- [backup-fails-for-ever-after-lost-save](backup-fails-for-ever-after-lost-save.md): After one lost save, every backup failed
 - [backup-from-before-a-restore-splits-site](backup-from-before-a-restore-splits-site.md): A node's backup from before a restore kept its own tree
 - [backup-gives-half-a-rewrite-the-name](backup-gives-half-a-rewrite-the-name.md): A backup gave back half a rewrite in place of the saved file
 - [backup-leaves-out-damaged-history-in-silence](backup-leaves-out-damaged-history-in-silence.md): A backup left out a damaged deleted file without a word
@@ -500,6 +501,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [paused-node-stays-behind-on-busy-site](paused-node-stays-behind-on-busy-site.md): A paused node stayed behind on a busy site
 - [paused-node-undoes-sqlite-commits](paused-node-undoes-sqlite-commits.md): A paused transaction undid another node's commits
 - [paused-save-by-delete-and-create-loses-its-name](paused-save-by-delete-and-create-loses-its-name.md): A save by delete and create that outlasted a pause of its node ended as a conflict copy
+- [plain-join-supersedes-working-site](plain-join-supersedes-working-site.md): A second join superseded a site that had not yet had a link
 - [plain-rename-passes-for-broken-save](plain-rename-passes-for-broken-save.md): A plain rename leaves a conflict copy under the old name
 - [power-cut-forgets-samba-editor](power-cut-forgets-samba-editor.md): After a lone node's power cut, a stale editor behind Samba leaves no copy
 - [power-cut-while-a-node-joins-forks-the-site](power-cut-while-a-node-joins-forks-the-site.md): A power cut while a node joined forked the site
@@ -660,6 +662,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [retiring-drops-version-that-site-only-fetched](retiring-drops-version-that-site-only-fetched.md): Retiring an absent site dropped the last copy of an old version that another site had saved
 - [retiring-is-refused-with-nothing-to-lose](retiring-is-refused-with-nothing-to-lose.md): Retiring a lost site is refused although nothing would leave with it
 - [retiring-overlooks-object-lost-from-bucket](retiring-overlooks-object-lost-from-bucket.md): A site retired with the only copy of what the primary's bucket had lost
+- [retiring-reads-bucket-chunk-by-chunk](retiring-reads-bucket-chunk-by-chunk.md): A retirement read a bucket one chunk at a time
 - [retried-save-leaves-needless-copy](retried-save-leaves-needless-copy.md): A save by delete and create that is tried again after a crash leaves a needless copy
 - [return-to-removed-directory-stalls-saves](return-to-removed-directory-stalls-saves.md): A vessel's return to a removed directory stalled the office's saves
 - [returning-node-bars-recovered-site](returning-node-bars-recovered-site.md): A node that a recovered site never knew stopped it for good
@@ -754,6 +757,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [slow-stale-editor-leaves-no-copy](slow-stale-editor-leaves-no-copy.md): A stale editor that is slow between its renames leaves the unseen version only in its backup
 - [slow-sweep-refuses-save](slow-sweep-refuses-save.md): A full disk refused a save while room was on its way back
 - [smb-big-directory](smb-big-directory.md): A folder of 100,000 files cannot be listed through Samba
+- [sound-mount-is-called-unmounted](sound-mount-is-called-unmounted.md): A working mount was called unmounted
 - [sparse-file-stops-rescue](sparse-file-stops-rescue.md): A sparse file filled the disk that a rescue wrote to
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [sqlite-gives-up-on-the-index-too-soon](sqlite-gives-up-on-the-index-too-soon.md): SQLite gave up on a database that another node had open for over ten seconds

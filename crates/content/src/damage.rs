@@ -16,6 +16,8 @@ use crate::{BlobId, Error, Result, Store, list};
 /// The chunks of a file this large are read by so many threads. It is not shown until they have been.
 const SHARED_READ_FROM_BYTES: u64 = 64 << 20;
 const READERS: usize = 4;
+/// A bucket is slow to answer each request.
+const BUCKET_READERS: usize = 16;
 
 impl Store {
     /// Reads the records of a content that is held, and returns the blobs that are bad. They are among
@@ -46,7 +48,12 @@ impl Store {
                 Some(location) if is_trusted(location) => true,
                 Some(location) if location.level == 0 && self.is_sound_chunk(child)? => true,
                 Some(_) if !opened.insert((id, size)) => true,
-                Some(_) => match self.node_once(child) {
+                Some(location) => match self.node_once(child) {
+                    Ok(Node::List(list)) if list.level() == 1 && self.0.packs.is_remote(location.at.pack) => {
+                        let is_sound = |chunk| self.is_sound_chunk(chunk).unwrap_or(false);
+                        stack.extend(all_but(list.children(), BUCKET_READERS, &is_sound));
+                        true
+                    }
                     Ok(Node::List(list)) if list.level() == 1 && content.size >= SHARED_READ_FROM_BYTES => {
                         stack.extend(self.doubtful_among(list.children(), new_from).into_iter().rev());
                         true
@@ -86,15 +93,7 @@ impl Store {
             self.locate(chunk.id).is_ok_and(|found| found.is_some_and(is_local))
                 && self.is_sound_chunk(chunk).unwrap_or(false)
         };
-        let doubtful = |part: &[Child]| Vec::from_iter(part.iter().copied().filter(|&it| !is_sound(it)));
-        thread::scope(|scope| {
-            let start = |part| (part, thread::Builder::new().spawn_scoped(scope, move || doubtful(part)));
-            let readers = Vec::from_iter(chunks.chunks(chunks.len().div_ceil(READERS).max(1)).map(start));
-            let found = readers.into_iter().map(|(part, reader)| {
-                reader.ok().and_then(|reader| reader.join().ok()).unwrap_or_else(|| part.to_vec())
-            });
-            found.flatten().collect()
-        })
+        all_but(&chunks, READERS, &is_sound)
     }
 
     /// Whether the start has found only a part of this list, so that it is not stored.
@@ -120,4 +119,17 @@ impl Store {
             Err(error) => Err(error),
         }
     }
+}
+
+/// The `chunks` that so many threads do not find sound.
+fn all_but(chunks: &[Child], readers: usize, is_sound: &(impl Fn(Child) -> bool + Sync)) -> Vec<Child> {
+    let doubtful = |part: &[Child]| Vec::from_iter(part.iter().copied().filter(|&it| !is_sound(it)));
+    thread::scope(|scope| {
+        let start = |part| (part, thread::Builder::new().spawn_scoped(scope, move || doubtful(part)));
+        let readers = Vec::from_iter(chunks.chunks(chunks.len().div_ceil(readers).max(1)).map(start));
+        let found = readers.into_iter().map(|(part, reader)| {
+            reader.ok().and_then(|reader| reader.join().ok()).unwrap_or_else(|| part.to_vec())
+        });
+        found.flatten().collect()
+    })
 }

@@ -14,7 +14,7 @@ pub(crate) fn needs_mending(site: &Site, body: &Body) -> bool {
     let is_damaged = store.holds(content).and_then(|is_held| match is_held {
         false => Ok(true),
         true if content.size <= READ_THROUGH_BYTES => {
-            store.find_all_damage_in(content).map(|bad| !bad.is_empty())
+            store.find_damage_in(content).map(|bad| !bad.is_empty())
         }
         true => store.has_damage_in(content),
     });

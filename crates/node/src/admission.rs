@@ -32,6 +32,9 @@ pub(crate) struct Application {
     pub(crate) token: Token,
     pub(crate) address: String,
     pub(crate) rebuild: bool,
+    /// It has a seed, whose planting may have failed after an earlier grant. It is set only after a refusal.
+    #[serde(with = "hawser_model::Added::<6241>")]
+    pub(crate) may_repeat: bool,
 }
 
 /// What it is given.
@@ -160,7 +163,10 @@ impl Node {
         codec::encode(&verdict)
     }
 
-    async fn judge(&self, Application { token, address, rebuild }: Application) -> Result<Grant, String> {
+    async fn judge(
+        &self,
+        Application { token, address, rebuild, may_repeat }: Application,
+    ) -> Result<Grant, String> {
         let (ours, genesis) = (&self.credentials(), self.identity.genesis.clone());
         let (_, credentials) = ours.honour(&token, SystemTime::now().into()).map_err(|e| e.to_string())?;
         let (site, name) = (credentials.site(), credentials.site_name());
@@ -174,7 +180,8 @@ impl Node {
         }
         // Before the token is spent too, so that it is still good for the command that is advised.
         let is_foreign = site != ours.site();
-        let rebuild = rebuild || is_foreign && is_join_repeated(&self.site.view(), site, &address);
+        let rebuild =
+            rebuild || may_repeat && is_foreign && is_join_repeated(&self.site.view(), site, &address);
         if is_foreign && rebuild && self.wan.is_running(site).await != Some(false) {
             return Err(format!(
                 "site `{name}` is running, so it needs no rebuilding: join without --rebuild, at an address of its own"

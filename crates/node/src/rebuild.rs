@@ -77,7 +77,7 @@ impl Rebuild {
     }
 }
 
-fn answers(address: &str) -> bool {
+pub(crate) fn answers(address: &str) -> bool {
     address
         .to_socket_addrs()
         .into_iter()

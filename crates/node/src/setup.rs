@@ -95,10 +95,19 @@ pub async fn join(
     let (existed, addresses) = (dir.exists(), addresses.reachable_from(token.addresses()));
     // Before the token is spent.
     let (seed, home) = (seed.map(open_seed).transpose()?, Home::create(dir)?);
-    let application = Application { token, address: addresses.advertise.clone(), rebuild };
+    let mut application =
+        Application { token, address: addresses.advertise.clone(), rebuild, may_repeat: false };
     let joined = async {
         let names = Names::default();
-        let grant = apply(&application, &names).await?;
+        let grant = match apply(&application, &names).await {
+            Err(refusal @ Error::Refused(_))
+                if seed.is_some() && !crate::rebuild::answers(&addresses.advertise) =>
+            {
+                application.may_repeat = true;
+                apply(&application, &names).await.map_err(|_| refusal)?
+            }
+            other => other?,
+        };
         let needed = grant.neighbour_addresses.iter().chain([&addresses.listen]).collect();
         look_up_ahead(&home, &names, needed).await?;
         settle(&home, addresses, grant, seed.as_ref())
@@ -185,7 +194,7 @@ pub async fn rekey(dir: &Path, token: &str) -> Result<SiteName, Error> {
         )));
     }
     // With no address, it takes no node's place and founds nothing.
-    let application = Application { token, address: String::new(), rebuild: false };
+    let application = Application { token, address: String::new(), rebuild: false, may_repeat: false };
     let Grant { credentials, .. } = apply(&application, &Names::new(home.names())).await?;
     if !credentials.may_replace(old) {
         return Err(Error::Refused(format!(

@@ -12,7 +12,7 @@ use rustix::fs::{Dir, Mode, OFlags};
 /// A mount point, from beneath the mount.
 #[derive(Debug)]
 pub struct Covered {
-    /// The mount point.
+    /// The mount point, without links: the way that was typed may close or move.
     pub path: PathBuf,
     directory: Mutex<Dir>,
 }
@@ -22,7 +22,7 @@ impl Covered {
     pub(super) fn open(path: &Path) -> io::Result<Self> {
         std::fs::create_dir_all(path)?;
         let directory = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
-        Ok(Self { path: path.into(), directory: Dir::new(directory)?.into() })
+        Ok(Self { path: path.canonicalize()?, directory: Dir::new(directory)?.into() })
     }
 
     /// Whether the mount hides anything.

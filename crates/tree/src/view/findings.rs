@@ -89,13 +89,16 @@ impl View<'_> {
     }
 
     /// This site's own saves whose bytes it has lost before the primary had them, with the paths of their records.
+    /// One whose record somebody has closed is left out.
     pub fn own_lost_saves(&self) -> Vec<(Want, Vec<Name>)> {
         let lost = self.sought(None).filter(|want| want.author == self.site() && !want.stored);
-        lost.filter_map(|want| {
-            let At { dir, name } = self.nearest_shown(want.place.clone())?;
-            Some((want, [self.path(dir)?, vec![name]].concat()))
-        })
-        .collect()
+        let is_noticed = |seen| self.branch_of(seen).is_some_and(|it| it.absence == Some(Absence::Noticed));
+        lost.filter(|want| !is_noticed(want.seen))
+            .filter_map(|want| {
+                let At { dir, name } = self.nearest_shown(want.place.clone())?;
+                Some((want, [self.path(dir)?, vec![name]].concat()))
+            })
+            .collect()
     }
 
     /// `place`, or that of the outermost directory above it which has been removed.

@@ -78,11 +78,24 @@ pub(crate) async fn inherit(site: &Site, leaver: &mut impl Leaver, scrutiny: Scr
 
 /// The part of [`inherit`] that takes history and mends damage.
 pub(crate) async fn fill_gaps(site: &Site, leaver: &mut impl Leaver, scrutiny: Scrutiny) -> io::Result<()> {
+    if scrutiny == Scrutiny::Read && site.content().bucket_state().is_some() {
+        scrub(site).await.map_err(io::Error::other)?;
+    }
     let mut after = None;
     while let Some((last, gaps)) = block_in_place(|| gaps_after(site, after, scrutiny)) {
         // Even with none, so that a leaver who waits for the next question hears one.
         take(site, leaver, gaps.into_iter().map(|(content, _)| content).collect()).await?;
         after = Some(last);
+        tokio::task::yield_now().await;
+    }
+    Ok(())
+}
+
+/// Makes the damage in a bucket known. Reading it file by file would take a request for each chunk.
+async fn scrub(site: &Site) -> content::Result<()> {
+    let (store, mut place) = (site.content().without_waiting(), None);
+    while let Some(last) = block_in_place(|| store.scrub(place.take(), BYTES_PER_PAGE))?.last {
+        place = Some(last);
         tokio::task::yield_now().await;
     }
     Ok(())
@@ -134,7 +147,7 @@ pub(crate) fn past_after(site: &Site, after: Option<ObjectId>) -> Option<(Object
 
 fn is_sound(store: &Store, content: Content, scrutiny: Scrutiny) -> content::Result<bool> {
     Ok(holds_sound(store, content)?
-        && (scrutiny == Scrutiny::Known || store.find_all_damage_in(content)?.is_empty()))
+        && (scrutiny == Scrutiny::Known || store.find_damage_in(content)?.is_empty()))
 }
 
 /// Makes those of `contents` that `leaver` can supply sound and durable at this site, and returns them.
