@@ -81,7 +81,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K63 | An old handle revives a file in a closed directory | Fixed | `old-handle-revives-file-in-closed-directory` |
 | K64 | A member can lie | Open | No script |
 | K65 | A snapshot with memory honours a used token | Open | No script |
-| K66 | A newline in an argument forges a line | Open | No script. Seen again: `hawser status $'/tmp/no\nforged'` |
+| K66 | A newline in an argument forges a line | Fixed | `name-forges-line-of-error` |
 | K67 | An unknown `--listen` name means all addresses | Open | No script |
 | K68 | A majority waits for a dead node after a restart | Open | No script. No fix is possible for a power cut that kills a node. [A restart beside a node that was already down is not covered](#the-arguments-that-no-fix-is-possible) |
 | K69 | A node that is behind keeps its calls waiting | Open | No script. Narrowed by [rows in the log](rows-in-the-log.md). A node that is sent all of the metadata still waits |

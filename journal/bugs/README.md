@@ -46,7 +46,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (812)
+## Fixed (813)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -395,6 +395,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [move-over-a-file-passes-for-roots-delete](move-over-a-file-passes-for-roots-delete.md): A move over a file passed for root's delete
 - [moved-directory-shows-twice](moved-directory-shows-twice.md): A directory that two sites had moved also stayed, empty, where it had been
 - [msync-confirms-discarded-writes](msync-confirms-discarded-writes.md): `msync` succeeded for pages that had been thrown away
+- [name-forges-line-of-error](name-forges-line-of-error.md): A newline in a name forges a line of an error
 - [neighbours-sweep-shared-parts](neighbours-sweep-shared-parts.md): On a tight disk, a new gateway fetched a large file from its start
 - [new-databases-journal-empties-its-namesake](new-databases-journal-empties-its-namesake.md): A new database's journal emptied another site's of the same name
 - [new-disk-forgets-lost-lock](new-disk-forgets-lost-lock.md): After its node's disk was replaced, a program that had lost its lock could save

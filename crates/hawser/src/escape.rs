@@ -4,6 +4,8 @@
 use std::fmt::{Display, Write as _};
 use std::io::{self, IsTerminal, Write};
 
+const HINT: &str = "\nhint: ";
+
 /// `text` on one line, with control characters spelt as `\u001b`. In JSON that means the character itself,
 /// so scripts still get the real name.
 pub(crate) fn plain(text: &str) -> String {
@@ -62,7 +64,28 @@ macro_rules! say {
 pub(crate) use say;
 
 pub(crate) fn say_line(text: impl Display) {
+    let text = text.to_string();
+    let text = if text.contains('\n') { without_newlines_of(&given_names(), text) } else { text };
     let _ = writeln!(Escaping(io::stderr().lock()), "{text}");
+}
+
+/// An error is one line and its hints, so any other newline has come with a name.
+pub(crate) fn say_error(error: impl Display) {
+    say!("error: {}", Vec::from_iter(error.to_string().split(HINT).map(plain)).join(HINT));
+}
+
+/// All that a message may repeat of what the command was given: as it is, and as the path that it leads to.
+fn given_names() -> Vec<String> {
+    let given = std::env::args_os().chain(std::env::var_os("HAWSER_DATA")).chain([".".into()]);
+    let spellings = given.flat_map(|it| std::fs::canonicalize(&it).into_iter().chain([it.into()]));
+    spellings.map(|it| it.to_string_lossy().into_owned()).collect()
+}
+
+/// A message may have only a part of an argument, so a newline is known by what follows it.
+fn without_newlines_of(names: &[String], text: String) -> String {
+    let lines = names.iter().flat_map(|name| name.split('\n').skip(1));
+    let beginnings = lines.filter_map(|line| line.split(['/', '=']).next());
+    beginnings.fold(text, |text, it| text.replace(&format!("\n{it}"), &(plain("\n") + it)))
 }
 
 /// On a terminal, shows `line` in place of the last one. An empty one clears it.

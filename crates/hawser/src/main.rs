@@ -122,6 +122,6 @@ fn fail(error: anyhow::Error) -> ExitCode {
     if error.downcast_ref::<std::io::Error>().is_some_and(|error| error.kind() == ErrorKind::BrokenPipe) {
         return ExitCode::from(141);
     }
-    say!("error: {error}");
+    escape::say_error(&error);
     ExitCode::from(if error.is::<args::BadUsage>() { 2 } else { 1 })
 }
