@@ -22,10 +22,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (21)
+## Open, and not reached (18)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
-- [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
 - [copied-log-goes-into-another-sites-database](copied-log-goes-into-another-sites-database.md): A log that is copied in goes into another site's database
 - [crash-undoes-synced-removals](crash-undoes-synced-removals.md): A crash undoes a synced delete if its successor was open already, or is durable in part
 - [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
@@ -38,15 +37,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [pause-drops-commits-that-truncate](pause-drops-commits-that-truncate.md): A pause loses unsynced commits of a connection that truncates its journal and never unlocks
 - [pause-hides-new-file-until-saved](pause-hides-new-file-until-saved.md): After a pause, a file that was only created has no name until it is saved
 - [renamed-copy-leaves-name-missing](renamed-copy-leaves-name-missing.md): If a conflict copy is renamed before the primary has the original's bytes, the original's name is missing until they land
-- [repeated-setfacl-undoes-another-sites-chmod](repeated-setfacl-undoes-another-sites-chmod.md): Repeating an earlier `setfacl` undoes another site's `chmod`, and opens the file
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
-- [setfacl-drops-another-sites-set-group-id](setfacl-drops-another-sites-set-group-id.md): `setfacl` undoes, with no record, bits that another site has added to the mode
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (813)
+## Fixed (816)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -124,6 +121,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [checker-took-three-logs-for-one-file](checker-took-three-logs-for-one-file.md): The checker took a site's three open logs for one file
 - [chmod-outruns-staged-writes](chmod-outruns-staged-writes.md): A `chmod` opened up the private bytes that had just been overwritten
 - [chmod-takes-over-authorship](chmod-takes-over-authorship.md): A `chmod` took over the authorship of a version
+- [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
 - [chown-outruns-silent-node](chown-outruns-silent-node.md): A file's new owner read bytes that were written over on a node that cannot save
 - [chown-to-self-takes-members-part](chown-to-self-takes-members-part.md): The shown owner of a group's merged folder can take another member's part with `chown`
 - [clean-stop-panics-at-unlock](clean-stop-panics-at-unlock.md): A node panicked as it was stopped
@@ -568,6 +566,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [reopened-output-publishes-half-a-file](reopened-output-publishes-half-a-file.md): A job that opened its own output again published half a file
 - [repairs-from-another-site-crawl](repairs-from-another-site-crawl.md): Repairs from another site stopped after the first thousand
 - [repeated-draft-opens-private-file](repeated-draft-opens-private-file.md): A restored site brings a deleted private file back into a folder that has been opened since
+- [repeated-setfacl-undoes-another-sites-chmod](repeated-setfacl-undoes-another-sites-chmod.md): Repeating an earlier `setfacl` undoes another site's `chmod`, and opens the file
 - [replaced-backup-becomes-new-file](replaced-backup-becomes-new-file.md): Replacing a backup within 2 s of deleting and rewriting its document can make it a new file, with no history
 - [replaced-file-leaves-directory-its-old-date](replaced-file-leaves-directory-its-old-date.md): At other sites, a directory whose date was once set keeps it when a file in it is replaced
 - [replaced-file-seems-to-move-back](replaced-file-seems-to-move-back.md): A save by replacement made a new file, just after the drawing had been renamed and replaced
@@ -729,6 +728,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [service-spoils-appends](service-spoils-appends.md): With `serve --user`, appends from several nodes were overwritten and torn
 - [service-with-closed-root-maps-old-version](service-with-closed-root-maps-old-version.md): Where the tree's root was closed to the node's user, a mapping missed another node's save
 - [set-aside-rewrite-shows-old-bytes](set-aside-rewrite-shows-old-bytes.md): Opening a folder showed bytes whose rewrite had been set aside
+- [setfacl-drops-another-sites-set-group-id](setfacl-drops-another-sites-set-group-id.md): `setfacl` undoes, with no record, bits that another site has added to the mode
 - [setfacl-undoes-another-sites-chmod](setfacl-undoes-another-sites-chmod.md): `setfacl` at one site undoes another site's `chmod`, and opens the folder
 - [settling-by-hand-loses-both-versions](settling-by-hand-loses-both-versions.md): One site deleted the copy, another the original, and both were gone
 - [settling-by-path-discards-unlisted-save](settling-by-path-discards-unlisted-save.md): Settling a conflict discarded a save that had never been shown

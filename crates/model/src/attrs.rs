@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bulky::Bulky;
 use crate::nt_acl::{NT_ACL, without_time};
-use crate::{ACCESS_ACL, DEFAULT_ACL, Time, codec};
+use crate::{ACCESS_ACL, DEFAULT_ACL, ModeChange, Time, codec};
 
 /// The longest name of an extended attribute.
 pub const MAX_XATTR_NAME_BYTES: usize = 255;
@@ -49,13 +49,15 @@ pub enum AttrChange {
     /// Clears the permission bits that are not among these.
     LimitMode(u16),
     /// New permission bits that come with an access list. Their author has had to repeat those that they did not mean
-    /// to change, so what another site has closed meanwhile stays closed.
+    /// to change, so what another site has closed meanwhile stays closed. Only old logs have it.
     ModeOfList {
         /// The bits that the author saw.
         seen: u16,
         /// What they made of them.
         meant: u16,
     },
+    /// New permission bits that merge with what another site has done to the mode and the access list.
+    ModeFrom(ModeChange),
 }
 
 impl Attrs {
@@ -106,6 +108,7 @@ impl Attrs {
             AttrChange::ModeOfList { seen, meant } => {
                 self.mode = meant & (self.mode | !seen) | self.mode & !seen & STICKY
             }
+            AttrChange::ModeFrom(change) => self.mode = change.mode_for(self),
             AttrChange::Uid(uid) => self.uid = *uid,
             AttrChange::Gid(gid) => self.gid = *gid,
             AttrChange::Mtime(time) => return Some(*time),
@@ -141,14 +144,8 @@ impl Attrs {
     /// What must go with [`Self::changes_to`] if those remove the access list. The list's mask is kept in the group's
     /// bits of the mode, so one that another site has widened meanwhile would become the group's own rights.
     pub fn limit_without_list(&self, wanted: &Self) -> Option<AttrChange> {
-        let is_removed = self.xattrs.contains_key(ACCESS_ACL) && !wanted.xattrs.contains_key(ACCESS_ACL);
+        let is_removed = self.has_list() && !wanted.has_list();
         is_removed.then_some(AttrChange::LimitMode(wanted.mode | !0o070))
-    }
-
-    /// What stands for the mode among [`Self::changes_to`], if those change the access list too.
-    pub fn mode_of_list(&self, wanted: &Self) -> Option<AttrChange> {
-        let has_other_list = self.xattrs.get(ACCESS_ACL) != wanted.xattrs.get(ACCESS_ACL);
-        has_other_list.then_some(AttrChange::ModeOfList { seen: self.mode, meant: wanted.mode })
     }
 
     /// Adds the extended attributes of `other`, which has the [same access](Self::same_access). Of two values the
@@ -175,7 +172,8 @@ impl AttrChange {
             (Self::Xattr { name, .. }, Self::Xattr { name: other, .. }) => name == other,
             // Each builds on the one before.
             (Self::ModeOfList { .. }, _) => false,
-            (Self::Mode(_), Self::ModeOfList { .. }) => true,
+            (Self::ModeFrom(_), _) => self == other,
+            (Self::Mode(_), Self::ModeOfList { .. } | Self::ModeFrom(_)) => true,
             _ => std::mem::discriminant(self) == std::mem::discriminant(other),
         }
     }
@@ -184,6 +182,7 @@ impl AttrChange {
     pub fn is_valid(&self) -> bool {
         match self {
             Self::Mode(mode) | Self::ModeOfList { meant: mode, .. } => *mode <= 0o7777,
+            Self::ModeFrom(change) => Self::Mode(change.meant).is_valid(),
             Self::Xattr { name, value } => xattr_is_valid(name, value.as_deref().unwrap_or_default()),
             Self::Uid(_) | Self::Gid(_) | Self::Mtime(_) | Self::LimitMode(_) => true,
         }

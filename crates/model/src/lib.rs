@@ -16,6 +16,7 @@ mod fleet;
 mod founding;
 mod id;
 mod membership;
+mod mode_change;
 mod name;
 mod notice;
 mod nt_acl;
@@ -36,6 +37,7 @@ pub use fleet::{BadSiteName, FleetChange, FleetId, Genesis, Member, SiteKey, Sit
 pub use founding::{Founding, SignedFounding};
 pub use id::{Csn, EntryId, Lamport, NodeId, ObjectId, Origin, Seen, SiteId, VersionId};
 pub use membership::MEMBER_XATTR;
+pub use mode_change::ModeChange;
 pub use name::{MAX_NAME_BYTES, Name, NameError, NameRules};
 pub use notice::{Document, MAX_NOTICES, Notice, Notices};
 pub use office::{SealedAuthority, Succession, Tenure};

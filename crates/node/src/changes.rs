@@ -127,7 +127,10 @@ fn report(view: &View, deed: hawser_past::Deed, who: &mut Who) -> ChangeReport {
 
 fn field_name(field: &AttrChange) -> &'static str {
     match field {
-        AttrChange::Mode(_) | AttrChange::LimitMode(_) | AttrChange::ModeOfList { .. } => "mode",
+        AttrChange::Mode(_)
+        | AttrChange::LimitMode(_)
+        | AttrChange::ModeOfList { .. }
+        | AttrChange::ModeFrom(_) => "mode",
         AttrChange::Uid(_) => "owner",
         AttrChange::Gid(_) => "group",
         AttrChange::Mtime(_) => "date",

@@ -1,6 +1,6 @@
 //! Changes of attributes. Each is for the version that its author saw, and never reaches another owner's.
 
-use hawser_model::{AttrChange, Attrs};
+use hawser_model::{ACCESS_ACL, AttrChange, Attrs};
 
 use crate::object::{Aside, Branch, LateChange, NoteKind, Object, OldVersion, Position, Version};
 use crate::{Context, Outcome};
@@ -53,9 +53,23 @@ fn note_late_change(branch: &mut Branch, new: LateChange) {
         (&last.depths, last.owner) == (&new.depths, new.owner) && !changes_owner
     };
     if let Some(last) = branch.late_changes.last_mut().filter(is_alike) {
-        last.changes.retain(|old| !new.changes.iter().any(|change| change.is_of_same_field(old)));
+        // What such a change of mode does depends on the list that it meets, so none of these stands for another.
+        let has = |kind: fn(&AttrChange) -> bool| last.changes.iter().chain(new.changes.iter()).any(kind);
+        let is_ordered = has(is_merging_mode) && has(is_of_list);
+        last.changes.retain(|old| {
+            is_ordered && (is_merging_mode(old) || is_of_list(old) || matches!(old, AttrChange::LimitMode(_)))
+                || !new.changes.iter().any(|change| change.is_of_same_field(old))
+        });
         last.changes.extend_from_slice(&new.changes);
     } else if !new.depths.is_empty() {
         branch.late_changes.push(new);
     }
+}
+
+fn is_merging_mode(change: &AttrChange) -> bool {
+    matches!(change, AttrChange::ModeFrom(_))
+}
+
+fn is_of_list(change: &AttrChange) -> bool {
+    matches!(change, AttrChange::Xattr { name, .. } if name == ACCESS_ACL)
 }

@@ -39,6 +39,7 @@ fn field_of(change: &AttrChange) -> Option<AttrChange> {
         AttrChange::LimitMode(mode) | AttrChange::ModeOfList { meant: mode, .. } => {
             Some(AttrChange::Mode(*mode))
         }
+        AttrChange::ModeFrom(change) => Some(AttrChange::Mode(change.meant)),
         AttrChange::Xattr { name, .. } => Some(AttrChange::Xattr { name: name.clone(), value: None }),
         other => Some(other.clone()),
     }

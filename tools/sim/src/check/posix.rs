@@ -110,7 +110,9 @@ impl Called<'_> {
                     match change {
                         AttrChange::Mode(mode) => inode.attrs.mode = mode,
                         AttrChange::LimitMode(limit) => inode.attrs.mode &= limit,
-                        AttrChange::ModeOfList { .. } => unreachable!("only sealing makes these"),
+                        AttrChange::ModeOfList { .. } | AttrChange::ModeFrom(_) => {
+                            unreachable!("only sealing makes these")
+                        }
                         AttrChange::Uid(uid) => inode.attrs.uid = uid,
                         AttrChange::Gid(gid) => inode.attrs.gid = gid,
                         AttrChange::Mtime(time) => inode.mtime = inode.mtime.and(Some(time)),

@@ -217,6 +217,7 @@ fn opens_up(tree: &Tree, call: &Call) -> bool {
         }
         Call::SetAttrs { changes, .. } => changes.iter().any(|change| match change {
             AttrChange::Mode(mode) | AttrChange::ModeOfList { meant: mode, .. } => mode & 0o077 != 0,
+            AttrChange::ModeFrom(change) => change.meant & 0o077 != 0,
             AttrChange::Uid(_) | AttrChange::Gid(_) => true,
             AttrChange::Xattr { name, .. } => name.starts_with(b"system."),
             AttrChange::Mtime(_) | AttrChange::LimitMode(_) => false,
