@@ -24,4 +24,4 @@ now bound before `--user` gives up root, and the documents recommend one.
 
 ## Open
 
-- The node's own port (`--listen`) can be taken in the same way. That gains the user nothing, but `serve` then exits with an error.
+- The node's own port (`--listen`) can be taken in the same way. That gains the user nothing, but [no other node can call this one](bugs/local-user-keeps-node-from-starting.md) meanwhile.

@@ -82,7 +82,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K64 | A member can lie | Open | No script |
 | K65 | A snapshot with memory honours a used token | Open | No script |
 | K66 | A newline in an argument forges a line | Fixed | `name-forges-line-of-error` |
-| K67 | An unknown `--listen` name means all addresses | Open | No script |
+| K67 | An unknown `--listen` name means all addresses | Fixed | `unknown-name-listens-on-all-addresses` |
 | K68 | A majority waits for a dead node after a restart | Open | No script. No fix is possible for a power cut that kills a node. [A restart beside a node that was already down is not covered](#the-arguments-that-no-fix-is-possible) |
 | K69 | A node that is behind keeps its calls waiting | Open | No script. Narrowed by [rows in the log](rows-in-the-log.md). A node that is sent all of the metadata still waits |
 | K70 | A save on a large, full disk waits for a sweep | Open | No script. Now some ten minutes, [by inference](forty-terabytes.md) |
@@ -101,7 +101,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K83 | A bug in a command is contained only in part | Open | No script |
 | K84 | One failed flush stops a node's storing | Open | No script |
 | K85 | One damaged list stops reclaiming | Open | No script |
-| K86 | A local user takes the node's port | Open | No script |
+| K86 | A local user takes the node's port | Fixed in part | `local-user-keeps-node-from-starting`. A site's only node serves. One of several waits for its port |
 | K87 | One user slows all others | Open | No script |
 | K88 | WAL mode on one node, and no hard links | Open | No script |
 | K89 | A lost lock refuses saves | Open | No script |
@@ -207,7 +207,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | N10 | A restored node needs `take-bucket` | Open | No script |
 | N11 | A bucket's outage may cost old versions | Not reached | The manual's words are unchanged |
 | N12 | A retired site's bundle still gives missing bytes | Open | No script. It is meant, since it brings saves back |
-| N13 | An unknown `--listen` name | Open | K67 |
+| N13 | An unknown `--listen` name | Fixed | K67 |
 | N14 | Limits of `import` and `restore` | Open | No script. An id or a time now reaches versions beyond the 10,000 |
 | N15 | Limits of fresh saves | Open | K91 |
 | N16 | Change times lag | Open | K51 |

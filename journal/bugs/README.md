@@ -43,7 +43,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (816)
+## Fixed (818)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -331,6 +331,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [linked-mount-point-takes-saves-while-stopped](linked-mount-point-takes-saves-while-stopped.md): A mount point behind a symbolic link took saves while the service was stopped
 - [listings-hold-memory](listings-hold-memory.md): Open directories took the node's memory without bound
 - [local-move-breaks-getcwd](local-move-breaks-getcwd.md): `getcwd` can fail after a move on the program's own node
+- [local-user-keeps-node-from-starting](local-user-keeps-node-from-starting.md): A local user takes a stopped node's port, and keeps it from starting
 - [lock-file-holder-saves-after-losing-lock](lock-file-holder-saves-after-losing-lock.md): A program that had lost its lock went on saving other files
 - [lock-file-turns-reload-into-conflict](lock-file-turns-reload-into-conflict.md): A job with a lock file leaves a conflict copy of a version that it has read
 - [lock-keeps-closed-file-open](lock-keeps-closed-file-open.md): A locked file that another site has saved keeps its old rights until the lock ends
@@ -820,6 +821,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-nfs-users-commits-finish-nothing](two-nfs-users-commits-finish-nothing.md): Through NFS, a file that two users had both synced stayed at its site
 - [two-old-disks-outvote-a-later-node](two-old-disks-outvote-a-later-node.md): Two old disks outvoted a node that had joined later
 - [two-users-pushes-break-repository](two-users-pushes-break-repository.md): Two users' pushes at two sites broke a shared git repository
+- [unknown-name-listens-on-all-addresses](unknown-name-listens-on-all-addresses.md): A node whose name is unknown, or means loopback, listens on all addresses
 - [unlock-skips-mapped-pages](unlock-skips-mapped-pages.md): Giving up a lock did not save what was stored through a mapping
 - [unmounted-node-passes-for-ready](unmounted-node-passes-for-ready.md): A node that has been unmounted lazily passes `/ready`
 - [unmounted-volume-gives-up-every-file](unmounted-volume-gives-up-every-file.md): A start without the `content` volume gave up every file

@@ -1,13 +1,13 @@
-//! Which of the machine's addresses a node listens on, when it was given a name.
+//! Getting a node's port, on the one address that it was meant to have.
 //!
-//! It is the one that the name stands for, or else the one that it stood for before. Where neither is of any use to
-//! other machines, it is all of them: the port admits nobody without a certificate or a token.
+//! For a name that is the address which it stands for, or else stood for before, and never a guess. A node that cannot have
+//! that yet, for lack of a name server or because a stranger has the port, serves without it and keeps trying.
 
 use std::io;
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use socket2::SockRef;
+use hawser_trust::Identity;
 use tokio::net::TcpListener;
 
 use crate::names::{Names, is_name, port_of};
@@ -16,37 +16,57 @@ use crate::names::{Names, is_name, port_of};
 const PATIENCE: Duration = Duration::from_secs(1);
 const FIRST_PATIENCE: Duration = Duration::from_secs(12);
 
-/// Only a name that `is_new` to the node is refused for being unknown.
-pub(crate) async fn listen(address: &str, names: &Names, is_new: bool) -> io::Result<TcpListener> {
+/// Why a node has no port yet.
+pub(crate) type Obstacle = String;
+
+/// An address that `is_new` to the node may be mistaken, so it is refused unless only a name server is lacking.
+pub(crate) async fn listen(
+    address: &str,
+    names: &Names,
+    identity: &Identity,
+    is_new: bool,
+) -> io::Result<Result<TcpListener, Obstacle>> {
     let no_port = || io::Error::new(io::ErrorKind::InvalidInput, "that is not HOST:PORT");
     let (port, remembered) = (port_of(address).ok_or_else(no_port)?, names.candidates(address));
-    let is_new = is_new && remembered.is_empty();
-    let answer = names.look_up(address, if is_new { FIRST_PATIENCE } else { PATIENCE }).await;
+    let is_new_name = is_new && remembered.iter().all(|at| at.ip().is_loopback());
+    let patience = if is_new_name { FIRST_PATIENCE } else { PATIENCE };
+    let mut answer = names.look_up(address, patience).await;
     // Debian's installer makes a machine's own name mean 127.0.1.1, on that machine alone.
     let is_public = is_name(address) && !address.to_ascii_lowercase().contains("localhost");
-    let candidates = answer.iter().flatten().copied().chain(remembered);
-    let (loopback, usable): (Vec<_>, Vec<_>) = candidates.partition(|at| is_public && at.ip().is_loopback());
+    let is_of_use = |at: &SocketAddr| !(is_public && at.ip().is_loopback());
+    if answer.as_ref().is_ok_and(|all| !all.iter().any(is_of_use)) {
+        // With a dot at its end it is in no `/etc/hosts`, so the name server says what it means to others.
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_end_matches('.');
+        answer = match names.look_up(&format!("{host}.:{port}"), patience).await {
+            Ok(all) if all.iter().any(is_of_use) => Ok(all),
+            other => Err(io::Error::new(
+                other.err().map_or(io::ErrorKind::NotFound, |error| error.kind()),
+                "on this machine that name means loopback, and no name server gives another address. \
+                 Give --listen a number, and --advertise the name",
+            )),
+        };
+    }
     let mut failure = io::Error::from(io::ErrorKind::AddrNotAvailable);
-    for at in usable {
+    for at in Vec::from_iter(answer.iter().flatten().copied().chain(remembered).filter(is_of_use)) {
         match bind(at).await {
             Ok(listener) => {
                 names.note_proven(address, at);
-                return Ok(listener);
+                return Ok(Ok(listener));
             }
-            Err(error) if error.kind() == io::ErrorKind::AddrInUse => return Err(error),
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse => {
+                // A copy of a data directory must not run beside its original.
+                return match is_new || crate::identify(identity, names, &at.to_string()).await.is_ok() {
+                    true => Err(error),
+                    false => Ok(Err("another program has the port, and `ss -ltnp` shows which".to_owned())),
+                };
+            }
             Err(error) => failure = error,
         }
     }
-    let reason = match (loopback.first(), answer) {
-        (Some(at), _) => format!("on this machine it means {}, which is loopback", at.ip()),
-        (None, Ok(_)) => return Err(failure),
-        (None, Err(error)) if is_new && error.kind() == io::ErrorKind::NotFound => return Err(error),
-        (None, Err(error)) => error.to_string(),
-    };
-    tracing::warn!("listening on all of this machine's addresses, in place of {address}: {reason}");
-    match bind((Ipv6Addr::UNSPECIFIED, port).into()).await {
-        Ok(both) if !SockRef::from(&both).only_v6()? => Ok(both),
-        _ => bind((Ipv4Addr::UNSPECIFIED, port).into()).await,
+    match answer {
+        Ok(_) => Err(failure),
+        Err(error) if is_new_name && error.kind() == io::ErrorKind::NotFound => Err(error),
+        Err(error) => Ok(Err(error.to_string())),
     }
 }
 

@@ -43,6 +43,8 @@ pub use unproven::Unproven;
 /// Time limits between sites follow the round trip up to this. Beyond it, no connection is made.
 const LONGEST_ROUND_TRIP: std::time::Duration = std::time::Duration::from_secs(15);
 
+const LISTEN_AGAIN_AFTER: std::time::Duration = std::time::Duration::from_secs(1);
+
 type Stream = tokio_rustls::TlsStream<tokio::net::TcpStream>;
 type Answer = Pin<Box<dyn Future<Output = bytes::Bytes> + Send>>;
 
@@ -55,9 +57,9 @@ pub struct Net {
 
 struct Shared {
     identity: Identity,
-    local_addr: SocketAddr,
+    local_addr: Mutex<Result<SocketAddr, bind::Obstacle>>,
     names: Names,
-    udp: Option<Arc<link::Port>>,
+    udp: Arc<std::sync::OnceLock<Arc<link::Port>>>,
     stopped: CancellationToken,
     advertised: Mutex<String>,
     callers: call::Callers,
@@ -84,18 +86,20 @@ impl Net {
 
     /// The same for a node that remembers `names`. Unless `listen` `is_new` to it, no name server need know that.
     pub async fn bind_with(listen: &str, identity: Identity, names: Names, is_new: bool) -> io::Result<Self> {
-        let listener = bind::listen(listen, &names, is_new).await?;
-        let local_addr = listener.local_addr()?;
-        let udp = link::Port::bind(local_addr, &identity).inspect_err(|error| {
-            tracing::warn!(%error, "cannot use UDP on {local_addr}, so links to other sites will use TCP");
-        });
+        let listener = bind::listen(listen, &names, &identity, is_new).await?;
+        let local_addr = match &listener {
+            Ok(listener) => Ok(listener.local_addr()?),
+            Err(obstacle) => {
+                Err(format!("this node cannot listen on {listen}, so no other can call it: {obstacle}"))
+            }
+        };
         let shared = Arc::new(Shared {
             identity,
-            local_addr,
+            advertised: local_addr.as_ref().map_or(listen.to_owned(), SocketAddr::to_string).into(),
+            local_addr: local_addr.into(),
             names,
-            udp: udp.ok().map(Arc::new),
+            udp: Arc::default(),
             stopped: CancellationToken::new(),
-            advertised: local_addr.to_string().into(),
             callers: call::Callers::default(),
             strays: call::Strays::default(),
             relays: Mutex::default(),
@@ -110,13 +114,21 @@ impl Net {
             distrusted: Mutex::default(),
             retired: Mutex::default(),
         });
-        shared.spawn(listen::accept_all(shared.clone(), listener));
+        match listener {
+            Ok(listener) => shared.open(listener)?,
+            Err(_) => shared.spawn(shared.clone().open_when_possible(listen.to_owned())),
+        }
         Ok(Self { _running: shared.stopped.clone().drop_guard().into(), shared })
     }
 
-    /// Where it listens.
+    /// Where it listens. Panics if it [does not yet](Self::why_not_listening).
     pub fn local_addr(&self) -> SocketAddr {
-        self.shared.local_addr
+        self.shared.local_addr.lock().clone().expect("it listens")
+    }
+
+    /// Why it has no port yet, if so. It can call others meanwhile.
+    pub fn why_not_listening(&self) -> Option<String> {
+        self.shared.local_addr.lock().clone().err()
     }
 
     /// What it knows of other nodes' names.
@@ -142,7 +154,7 @@ impl Net {
     /// Closes the port and every connection, and drops the handlers.
     pub fn shutdown(&self) {
         self.shared.stopped.cancel();
-        self.shared.udp.iter().for_each(|port| port.close());
+        self.shared.udp.get().into_iter().for_each(|port| port.close());
         let handlers = std::mem::take(&mut *self.shared.handlers.lock());
         let doorman = self.shared.doorman.lock().take();
         let receiver = self.shared.receiver.lock().take();
@@ -151,6 +163,33 @@ impl Net {
 }
 
 impl Shared {
+    fn open(self: &Arc<Self>, listener: tokio::net::TcpListener) -> io::Result<()> {
+        let at = listener.local_addr()?;
+        match link::Port::bind(at, &self.identity) {
+            Ok(udp) => _ = self.udp.get_or_init(|| udp.into()),
+            Err(error) => {
+                tracing::warn!(%error, "cannot use UDP on {at}, so links to other sites will use TCP")
+            }
+        }
+        *self.local_addr.lock() = Ok(at);
+        self.spawn(listen::accept_all(self.clone(), listener));
+        Ok(())
+    }
+
+    async fn open_when_possible(self: Arc<Self>, listen: String) {
+        if let Err(why) = &*self.local_addr.lock() {
+            tracing::warn!("{why}");
+        }
+        loop {
+            tokio::time::sleep(LISTEN_AGAIN_AFTER).await;
+            if let Ok(Ok(listener)) = bind::listen(&listen, &self.names, &self.identity, false).await
+                && self.open(listener).is_ok()
+            {
+                return tracing::info!("listening on {listen}");
+            }
+        }
+    }
+
     fn gateway(&self) -> Option<Arc<link::Keeper>> {
         self.gateway.lock().upgrade().filter(|keeper| !keeper.has_stopped())
     }

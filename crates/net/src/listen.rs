@@ -67,7 +67,7 @@ pub(crate) async fn accept_all(shared: Arc<Shared>, listener: TcpListener) {
 
 async fn next_arrival(shared: &Shared, listener: &TcpListener) -> io::Result<(Arrival, SocketAddr)> {
     let quic = async {
-        let port = shared.udp.clone()?;
+        let port = shared.udp.get()?.clone();
         let incoming = port.next().await?;
         let from = incoming.remote_address();
         Some((Arrival::Quic(port, incoming.into()), from))

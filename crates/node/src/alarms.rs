@@ -87,6 +87,8 @@ pub enum AlarmKind {
     DiskFailed,
     /// This node's tree is no longer at its mount point.
     Unmounted,
+    /// This node cannot get the port that `--listen` names.
+    NotListening,
 }
 
 impl AlarmKind {
@@ -163,6 +165,7 @@ impl Node {
         if let Some(Err(why)) = self.console.as_ref().map(|console| console.address()) {
             alarms.push(AlarmKind::ConsolePortTaken.because(why));
         }
+        alarms.extend(self.net.why_not_listening().map(|why| AlarmKind::NotListening.because(why)));
         alarms.extend(self.files_under_mount());
         alarms.extend(self.burst_alarms(caller, view));
         if let differing @ [_, ..] = &self.site.differing_nodes()[..] {

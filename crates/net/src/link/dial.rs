@@ -145,7 +145,7 @@ async fn open(keeper: &Arc<Keeper>, site: SiteId, address: &str, connected: Conn
         return Ok(());
     }
     let preference = keeper.with_peer(site, |peer| peer.choice.preference(Instant::now()));
-    let udp = keeper.udp.as_ref().filter(|_| preference != Preference::Tcp);
+    let udp = keeper.udp.get().filter(|_| preference != Preference::Tcp);
     // A start that lets QUIC lose two packets.
     let has_lead = udp.is_some() && preference == Preference::Quic;
     let lead =
@@ -201,7 +201,7 @@ async fn try_udp_alone(
     address: &str,
     mut is_silent: watch::Receiver<bool>,
 ) {
-    let Some(udp) = &keeper.udp else { return };
+    let Some(udp) = keeper.udp.get() else { return };
     let is_needed = || {
         let peers = keeper.peers.lock();
         let is_lacking = peers.get(&site).is_some_and(|peer| peer.vital && peer.health() != Health::Well);
@@ -231,7 +231,7 @@ async fn try_udp_alone(
 
 /// Now and then puts a link over QUIC in the place of one over TCP, which is left alone if the handshake fails.
 async fn retry_quic(keeper: &Arc<Keeper>, site: SiteId, address: &str) {
-    let Some(udp) = &keeper.udp else { return };
+    let Some(udp) = keeper.udp.get() else { return };
     let takes_turn = |peer: &mut PeerState| {
         let is_ours = peer.link.as_ref().is_some_and(|held| !held.is_quic() && held.dialler != site);
         let is_due =

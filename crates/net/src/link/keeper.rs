@@ -51,7 +51,7 @@ pub struct Links {
 
 pub(crate) struct Keeper {
     pub(super) identity: Identity,
-    pub(super) udp: Option<Arc<Port>>,
+    pub(super) udp: Arc<std::sync::OnceLock<Arc<Port>>>,
     pub(super) names: Names,
     /// See [`Net::distrust`].
     distrusted: HashMap<SiteId, u32>,
