@@ -49,7 +49,7 @@ pub enum AttrChange {
     /// Clears the permission bits that are not among these.
     LimitMode(u16),
     /// New permission bits that come with an access list. Their author has had to repeat those that they did not mean
-    /// to change, so what another site has closed meanwhile stays closed. Only old logs have it.
+    /// to change, so what another site has closed meanwhile stays closed. It is written only at level 3.
     ModeOfList {
         /// The bits that the author saw.
         seen: u16,

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ACCESS_ACL, AttrChange, Attrs};
+use crate::{ACCESS_ACL, AttrChange, Attrs, Level};
 
 const GROUP: u16 = 0o070;
 const OTHERS: u16 = 0o007;
@@ -47,9 +47,13 @@ impl Attrs {
     }
 
     /// What stands for the mode among [`Self::changes_to`], so that it merges if any site has an access list.
-    pub fn mode_of_list(&self, wanted: &Self) -> Option<AttrChange> {
+    pub fn mode_of_list(&self, wanted: &Self, level: Level) -> Option<AttrChange> {
         let (seen, meant, with_list) = (self.mode, wanted.mode, self.has_list() || wanted.has_list());
         let keeps_list = with_list && self.xattrs.get(ACCESS_ACL) == wanted.xattrs.get(ACCESS_ACL);
+        if level < Level::MERGED_MODES {
+            let is_due = level >= Level::MODES_OF_LISTS && seen != meant && with_list && !keeps_list;
+            return is_due.then_some(AttrChange::ModeOfList { seen, meant });
+        }
         (seen != meant).then_some(AttrChange::ModeFrom(ModeChange { seen, meant, with_list, keeps_list }))
     }
 }
@@ -81,7 +85,7 @@ mod tests {
             let meet = |order: [(u16, u8); 2]| {
                 let (seen, mut met) = (attrs(seen), attrs(seen));
                 for wanted in order.map(attrs) {
-                    met.apply_all(seen.mode_of_list(&wanted).as_slice());
+                    met.apply_all(seen.mode_of_list(&wanted, Level::MERGED_MODES).as_slice());
                     met.apply_all(&seen.changes_to(&wanted)[1..]);
                     met.apply_all(seen.limit_without_list(&wanted).as_slice());
                 }

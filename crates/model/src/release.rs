@@ -32,6 +32,8 @@ impl Level {
     pub const NFS_CLAIMS: Self = Self(4);
     /// Adds [`crate::AttrChange::ModeOfList`].
     pub const MODES_OF_LISTS: Self = Self(3);
+    /// Adds [`crate::AttrChange::ModeFrom`].
+    pub const MERGED_MODES: Self = Self(4);
 }
 
 /// What a program, or a whole site, can work with. It is in every greeting, so it never gains a field.

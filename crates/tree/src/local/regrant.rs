@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{AccessChange, Action, AttrChange, Attrs, Lamport, Level, ObjectId, Op, Origin, Seen};
+use hawser_model::{AccessChange, Action, AttrChange, Attrs, Lamport, ObjectId, Op, Origin, Seen};
 use hawser_rules::Branch;
 
 use crate::shown::edited_attrs::AttrEdit;
@@ -85,8 +85,7 @@ impl Edited {
     fn regrant(&self, fleet: &View) -> Option<Regrant> {
         let (ours, theirs) = (&self.ours.attrs, fleet.same_branch(self.object, &self.ours)?);
         let mut changes = theirs.attrs.changes_to(ours);
-        if let Some(mode) = theirs.attrs.mode_of_list(ours).filter(|_| fleet.level() >= Level::MODES_OF_LISTS)
-        {
+        if let Some(mode) = theirs.attrs.mode_of_list(ours, fleet.level()) {
             changes[0] = mode;
         }
         changes.retain(|change| self.edits.iter().any(|edit| edit.field.is_of_same_field(change)));

@@ -3,9 +3,7 @@
 //! Unless another site has changed one of its objects meanwhile, this changes nothing that is shown:
 //! the operations, put through the rules, give the faces that the draft already had.
 
-use hawser_model::{
-    AccessChange, Action, AttrChange, Barriers, Lamport, Level, ObjectId, Op, Passage, Place, Seen,
-};
+use hawser_model::{AccessChange, Action, AttrChange, Barriers, Lamport, ObjectId, Op, Passage, Place, Seen};
 use hawser_rules::is_backup_of;
 
 use super::claim::is_draft;
@@ -279,9 +277,8 @@ impl Tree<'_> {
                 // Every fork of the file comes here, and equal attributes are told without decoding them.
                 if before.attrs != attrs {
                     changes = before.attrs.changes_to(&attrs);
-                    if view.level() >= Level::MODES_OF_LISTS
-                        && let Some(mode) = changes.iter_mut().find(|it| matches!(it, AttrChange::Mode(_)))
-                        && let Some(of_list) = before.attrs.mode_of_list(&attrs)
+                    if let Some(mode) = changes.iter_mut().find(|it| matches!(it, AttrChange::Mode(_)))
+                        && let Some(of_list) = before.attrs.mode_of_list(&attrs, view.level())
                     {
                         *mode = of_list;
                     }
