@@ -2,12 +2,13 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (17)
+## Tried, and still open (19)
 
 - [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [first-save-through-duplicate-loses-its-name](first-save-through-duplicate-loses-its-name.md): After a crash, a program's first save through a duplicate is a copy, and the older version has the name
 - [full-lone-node-refuses-a-logs-rotation](full-lone-node-refuses-a-logs-rotation.md): On a lone node's full disk, rotating an open log fails
+- [git-gc-takes-vessels-own-commits](git-gc-takes-vessels-own-commits.md): After `git gc` ashore, a vessel's repository has no commits until the pack has arrived
 - [hidden-append-by-flag-is-misplaced](hidden-append-by-flag-is-misplaced.md): A node that cannot look at a program puts its appends by `RWF_APPEND` in conflict copies
 - [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md): A writer cannot be killed while a living program's mapping of its file waits for a silent node
 - [log-opened-otherwise-stays-at-its-site](log-opened-otherwise-stays-at-its-site.md): A log that was opened with O_TRUNC, or got O_APPEND later, stayed at its site
@@ -18,6 +19,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [programs-directory-lock-holds-on-one-node](programs-directory-lock-holds-on-one-node.md): Two nodes can hold the lock on a directory that no shell has opened
 - [restored-site-repeats-renamed-file](restored-site-repeats-renamed-file.md): A restored site repeats a new file that has since been renamed
 - [samba-never-answers-refused-flush](samba-never-answers-refused-flush.md): Samba never answers a flush that has failed
+- [second-git-gc-takes-vessels-own-commits](second-git-gc-takes-vessels-own-commits.md): After a second `git gc` ashore, a vessel's repository has no commits until the second pack has arrived
 - [syncfs-saves-nothing](syncfs-saves-nothing.md): `sync` and `syncfs` succeed, and save nothing
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
@@ -44,7 +46,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-sites-set-one-attribute](two-sites-set-one-attribute.md): Two sites set one attribute or stream, and one value is dropped
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (818)
+## Fixed (819)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -63,6 +65,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [appender-publishes-half-an-update](appender-publishes-half-an-update.md): Appending to a file that another node was updating sent the half to other sites
 - [appends-overwritten](appends-overwritten.md): Appends through `RWF_APPEND` overwrote each other across nodes
 - [appends-torn](appends-torn.md): One long append was cut in two by another node's
+- [archive-keeps-stale-git-branch](archive-keeps-stale-git-branch.md): A commit leaves its branch while an unrelated archive crosses the link
+- [archive-mixes-removed-folder-into-its-successor](archive-mixes-removed-folder-into-its-successor.md): A removed folder's files show in the folder that replaces it
 - [archived-database-blocks-its-successor](archived-database-blocks-its-successor.md): An archived database blocks its successor
 - [asynchronous-append-is-scrambled](asynchronous-append-is-scrambled.md): A long append through `io_uring` landed in the wrong order
 - [attached-databases-journal-undoes-another-sites-commit](attached-databases-journal-undoes-another-sites-commit.md): The journal of an attached database undid another site's commit
@@ -237,7 +241,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [full-disk-refuses-a-logs-rotation](full-disk-refuses-a-logs-rotation.md): On a full disk, rotating an open log to a free name failed
 - [full-primary-stops-all-sharing](full-primary-stops-all-sharing.md): A full disk at the primary stopped the other sites from sharing
 - [git-broken-by-conflict-copy](git-broken-by-conflict-copy.md): A conflict copy of a branch broke git at every site
-- [git-gc-takes-vessels-own-commits](git-gc-takes-vessels-own-commits.md): After `git gc` ashore, a vessel's repository has no commits until the pack has arrived
 - [glance-and-closed-flag-pass-for-reading](glance-and-closed-flag-pass-for-reading.md): A stale editor that first patched the header through another open saved with no copy or record
 - [glance-and-synced-flag-pass-for-reading](glance-and-synced-flag-pass-for-reading.md): A stale editor that first syncs a flag in the header saves with no copy
 - [glance-passes-for-reading](glance-passes-for-reading.md): An editor that has read one byte of another site's version saves over it with no copy
@@ -480,6 +483,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [own-move-makes-needless-copy](own-move-makes-needless-copy.md): A program that moves another site's file to a name, and then saves there, makes a copy
 - [own-save-hidden-by-fork-or-draft](own-save-hidden-by-fork-or-draft.md): A site's own save was out of sight for a while, in three more ways
 - [owner-reads-withheld-bytes](owner-reads-withheld-bytes.md): A file's owner reads bytes that were written over on a node that cannot save
+- [packed-database-stays-without-its-log](packed-database-stays-without-its-log.md): A deleted database stays in sight without its last commits
 - [parted-file-stays-held](parted-file-stays-held.md): A file stayed held after its program had closed it
 - [parted-twin-keeps-unfinished-state](parted-twin-keeps-unfinished-state.md): A merged file that parts while it is being written leaves an unfinished state in the other file
 - [parted-twin-leaves-its-directory-for-good](parted-twin-leaves-its-directory-for-good.md): A merged file that is written in a private directory leaves its own for good
@@ -715,7 +719,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [saves-to-open-log-never-reach-history](saves-to-open-log-never-reach-history.md): Lines saved to a file that a job holds open never reach the history, so a delete loses them
 - [scratch-drawings-raise-destruction](scratch-drawings-raise-destruction.md): Hundreds of short-lived scratch drawings raise a false `destruction` alarm
 - [script-with-mktemp-leaves-no-copy](script-with-mktemp-leaves-no-copy.md): A stale script left no copy if `mktemp` had created the file that it wrote
-- [second-git-gc-takes-vessels-own-commits](second-git-gc-takes-vessels-own-commits.md): After a second `git gc` ashore, a vessel's repository has no commits until the second pack has arrived
 - [second-lone-disk-runs-as-twin](second-lone-disk-runs-as-twin.md): A disk from a site's second time with one node ran as a twin
 - [second-node-founds-twin-site-and-deletes-saves](second-node-founds-twin-site-and-deletes-saves.md): A second node founded its site again, and had unsent saves deleted
 - [second-renumbering-makes-needless-copy](second-renumbering-makes-needless-copy.md): A second renumbering beside an editor that made the first leaves a needless copy

@@ -295,9 +295,7 @@ impl Edit<'_, '_> {
             }
         }
         if as_directory {
-            let archives = self.follows.first().map(|delete| view.archives_in_drafts(self.by.uid, *delete));
             self.follows.extend(view.revisions_in_drafts(self.by.uid, &self.follows, &thing.as_directory()));
-            self.follows.extend(archives.into_iter().flatten());
         }
         self.unlinked.extend(thing.faces.iter().map(|face| face.ino));
         Ok(())

@@ -81,17 +81,12 @@ impl Tree<'_> {
         {
             self.note_other_time(id);
         }
-        if let ([was], [is]) = (&was[..], &is[..]) {
-            self.touched.may_have_opened_up |= is.is_directory()
-                && (was.place.parent != is.place.parent || was.attrs.loses_barrier(&is.attrs));
-        }
         self.index_vacancies(id, old, &new);
         self.index_remains(id, old, &new);
         self.index_missing(id, old, &new);
         self.index_backups(id, old, &mut new);
         self.touched.awaited.exchange(old, &new);
         self.touched.newcomers.extend(Newcomer::of(self.header.origin.site, id, old, &new));
-        self.touched.newcomers.extend(Newcomer::of_archive(self.header.origin.site, id, old, &new));
         self.touched.conflicts |= old.frozen.is_some() != new.frozen.is_some();
         self.touched.forsaken.extend(new.forsaken(id, &was));
 
@@ -243,8 +238,6 @@ pub(crate) struct Touched {
     pub awaited: crate::shown::awaited::Difference,
     /// It may have changed the open conflicts.
     conflicts: bool,
-    /// It has moved a directory to another, or taken a barrier from one.
-    pub may_have_opened_up: bool,
     /// The last draft that it sealed was under a lock.
     pub sealed_under_lock: bool,
     /// It has made a call, or dealt with what a dead node had open.
@@ -330,7 +323,6 @@ impl Touched {
         self.forsaken.extend(part.forsaken);
         self.newcomers.extend(part.newcomers);
         self.conflicts |= part.conflicts;
-        self.may_have_opened_up |= part.may_have_opened_up;
         self.awaited.absorb(part.awaited);
     }
 
@@ -363,11 +355,7 @@ impl Touched {
         // The record of a missing version goes with a directory, which does not know of it.
         let may_move_records =
             self.has_changed_directories() && view.scan_after(Table::Doubted, None).next().is_some();
-        // Whether a removed directory has a record depends on what is in it, besides files that wait for their revisions.
-        let may_keep_directory = view.totals().frozen > 0
-            && self.places.keys().any(|parent| view.decoded(*parent).is_removed_directory());
-        let (mut events, mut conflicts) =
-            (self.events, self.conflicts || may_move_records || may_keep_directory);
+        let (mut events, mut conflicts) = (self.events, self.conflicts || may_move_records);
         let places = Vec::from_iter(self.places);
         for (more, is_merged) in
             view.map(&places, |view, (parent, names)| events_in(view, *parent, names)).into_iter().flatten()

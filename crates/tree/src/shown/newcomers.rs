@@ -4,7 +4,7 @@
 //! is taken off it: `hull_v2.dwg` stays listed after it has landed, until its page is used again, and its record says what is true.
 
 use hawser_model::{ObjectId, Place, SiteId, codec};
-use hawser_rules::{Stamp, split_extension};
+use hawser_rules::split_extension;
 use serde::{Deserialize, Serialize};
 
 use crate::shown::record::Record;
@@ -32,17 +32,10 @@ impl Family {
     /// Those of a file that `site` has saved or deleted at `place`: one for its name, and one for its folder and extension.
     pub fn of(site: SiteId, place: &Place) -> [Self; 2] {
         let name = place.name.as_bytes().to_ascii_lowercase();
-        [(None, &name[..]), (Some(place.parent), split_extension(&name).1)]
-            .map(|shared| Self::named(&(site, shared)))
-    }
-
-    /// That of all the archives that one user has saved.
-    pub fn of_archives(by: Stamp) -> Self {
-        Self::named(&("archives", by.site, by.uid))
-    }
-
-    fn named(shared: &impl Serialize) -> Self {
-        Self(*blake3::hash(&codec::encode(shared)).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        [(None, &name[..]), (Some(place.parent), split_extension(&name).1)].map(|shared| {
+            let hash = blake3::hash(&codec::encode(&(site, shared)));
+            Self(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+        })
     }
 }
 

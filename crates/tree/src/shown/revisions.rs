@@ -6,16 +6,12 @@
 //!
 //! A file's *revision* is the [newcomer](super::newcomers) of its family with the most similar name, of those that the deleter's site
 //! logged shortly before the delete. If that was deleted in turn before it came, it is that one's revision.
-//! Failing that, it is an [archive](archives) that the deleter had just saved.
-
-mod archives;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use hawser_model::{Lamport, Name, ObjectId, Place};
 use hawser_rules::{Dismissal, ends_like_a_backup};
 
-use self::archives::Archive;
 use super::face::Face;
 use super::frozen::wanted_by;
 use super::newcomers::Family;
@@ -27,17 +23,12 @@ use crate::{At, Branch, Companion, Frozen, Tree, View};
 /// These begin the rows of `Table::Locked` that list the files which wait for a revision, and that give each file's revision.
 const WAITING_ROW: &[u8] = b"r";
 const REVISION_ROW: &[u8] = b"v";
-/// Once a list is full, each further file has a row of its own, which begins with this and the revision.
-const MORE_WAITING_ROW: &[u8] = b"w";
 
 /// A revision is saved at most so many seconds before the delete.
 const WITHIN_S: i64 = 600;
 
 /// So many files at most wait for one revision. Any more are a clearing out.
 const MAX_WAITING: usize = 8;
-
-/// And so many for an archive, since one command must show all their deletes.
-const MAX_ARCHIVED: usize = 16_384;
 
 /// So many of a family's last newcomers are compared with a deleted file, and so many revisions of revisions are followed.
 const MAX_COMPARED: usize = 256;
@@ -66,7 +57,6 @@ struct Search<'v> {
     view: View<'v>,
     listed: HashMap<Family, Vec<ObjectId>>,
     read: HashMap<Family, Vec<Candidate>>,
-    archives: HashMap<Family, Vec<Archive>>,
 }
 
 impl<'v> Search<'v> {
@@ -75,16 +65,7 @@ impl<'v> Search<'v> {
         for newcomer in view.newcomers() {
             newcomer.families.into_iter().for_each(|it| listed.entry(it).or_default().push(newcomer.id));
         }
-        Self { view, listed, read: HashMap::new(), archives: HashMap::new() }
-    }
-
-    /// The last of the deleter's archives that is on its way. When that has landed, the file looks for another.
-    fn awaited_archive(&mut self, delete: &Dismissal) -> Option<ObjectId> {
-        let archives = self.archives.entry(Family::of_archives(delete.by)).or_insert_with_key(|family| {
-            let ids = self.listed.remove(family).into_iter().flatten().rev();
-            ids.filter_map(|id| self.view.archive_of(delete.by, id)).collect()
-        });
-        Archive::awaited(archives, *delete)
+        Self { view, listed, read: HashMap::new() }
     }
 
     /// The revision of what was deleted at `place`, if it has one and that is on its way.
@@ -163,10 +144,7 @@ impl Tree<'_> {
         let mut search = None;
         let mut revisions = Vec::from_iter(gone.into_iter().flatten().filter_map(|(id, (place, delete))| {
             let search = search.get_or_insert_with(|| Search::new(self.view()));
-            let revision = search.awaited_revision(place, delete).map(|it| (it, MAX_WAITING));
-            let archive = search.awaited_archive(&delete).filter(|_| !view.is_exposed(&changed[&id][0]));
-            let choices = [revision, archive.map(|it| (it, MAX_ARCHIVED))];
-            choices.iter().any(Option::is_some).then_some((id, choices))
+            Some((id, search.awaited_revision(place, delete)?))
         }));
         if revisions.is_empty() {
             return;
@@ -176,16 +154,10 @@ impl Tree<'_> {
             self.view().map(&Vec::from_iter(changed.keys()), |view, id| view.record(**id).faces(**id));
         let in_sight: HashSet<_> = shown.into_iter().flatten().map(|face| face.body).collect();
         revisions.retain(|(id, _)| !in_sight.contains(&changed[id][0].body));
-        let (mut kept, mut counts) = (BTreeSet::new(), HashMap::new());
-        for (id, choices) in revisions {
+        let mut kept = BTreeSet::new();
+        for (id, revision) in revisions {
             let (view, place) = (self.view(), &changed[&id][0].place);
-            let has_room = |&(it, most): &(ObjectId, usize)| {
-                *counts.entry(it).or_insert_with(|| view.waiting_for(it).len()) < most
-            };
-            if let Some((revision, _)) = choices.into_iter().flatten().find(has_room)
-                && view.is_free(place)
-            {
-                *counts.entry(revision).or_default() += 1;
+            if view.waiting_for(revision).len() < MAX_WAITING && view.is_free(place) {
                 self.stop_waiting(id);
                 self.list_waiting(id, revision);
                 let frozen = Some(changed[&id].clone());
@@ -207,18 +179,10 @@ impl Tree<'_> {
         }
         let wanted = Vec::from_iter(self.touched.events().filter_map(wanted_by));
         let done = view.map(&wanted, |view, &revision| {
-            // Those that must go on waiting for an archive are kept again.
-            let waiting = Some(view.waiting_for(revision)).filter(|it| !it.is_empty())?;
-            (!view.decoded(revision).awaits_first_bytes() || view.has_been_archive(revision))
-                .then_some(waiting)
+            let waiting = view.waiting_for(revision);
+            (!waiting.is_empty() && !view.record(revision).awaits_first_bytes()).then_some(waiting)
         });
-        let kept = Vec::from_iter(view.kept_for_revisions().take_while(|_| self.touched.may_have_opened_up));
-        let exposed = view.map(&kept, |view, kept| {
-            let is_exposed =
-                || view.decoded(kept.object).frozen.iter().flatten().any(|old| view.is_exposed(old));
-            (view.has_been_archive(kept.awaited?) && is_exposed()).then(|| vec![kept.object])
-        });
-        done.into_iter().chain(exposed).flatten().flatten().for_each(|id| self.stop_waiting(id));
+        done.into_iter().flatten().flatten().for_each(|id| self.stop_waiting(id));
         self.kept_in_the_way().into_iter().for_each(|id| self.stop_waiting(id));
     }
 
@@ -244,12 +208,9 @@ impl Tree<'_> {
     }
 
     fn list_waiting(&mut self, id: ObjectId, revision: ObjectId) {
-        let waiting = self.view().first_waiting_for(revision);
-        if waiting.len() < MAX_WAITING {
-            self.put_list(Table::Locked, &key(WAITING_ROW, revision), &[waiting, vec![id]].concat());
-        } else {
-            self.txn.put(Table::Locked, key(MORE_WAITING_ROW, revision).version(id.0), &id);
-        }
+        let mut waiting = self.view().waiting_for(revision);
+        waiting.push(id);
+        self.put_list(Table::Locked, &key(WAITING_ROW, revision), &waiting);
         self.txn.put(Table::Locked, key(REVISION_ROW, id), &(id, revision));
         self.header.totals.frozen += 1;
     }
@@ -268,13 +229,9 @@ impl Tree<'_> {
     /// Returns whether it was waiting.
     pub(super) fn unlist_waiting(&mut self, id: ObjectId) -> bool {
         let Some(revision) = self.view().revision_of(id) else { return false };
-        let mut waiting = self.view().first_waiting_for(revision);
-        if waiting.contains(&id) {
-            waiting.retain(|other| *other != id);
-            self.put_list(Table::Locked, &key(WAITING_ROW, revision), &waiting);
-        } else {
-            self.txn.delete(Table::Locked, key(MORE_WAITING_ROW, revision).version(id.0));
-        }
+        let mut waiting = self.view().waiting_for(revision);
+        waiting.retain(|other| *other != id);
+        self.put_list(Table::Locked, &key(WAITING_ROW, revision), &waiting);
         self.txn.delete(Table::Locked, key(REVISION_ROW, id));
         self.header.totals.frozen -= 1;
         true
@@ -333,13 +290,6 @@ impl View<'_> {
     }
 
     fn waiting_for(&self, revision: ObjectId) -> Vec<ObjectId> {
-        let prefix = key(MORE_WAITING_ROW, revision);
-        let more = self.rows.scan(Table::Locked, prefix.as_ref(), prefix.as_ref());
-        let more = more.map(|(_, row)| decode_row(Table::Locked, &row));
-        self.first_waiting_for(revision).into_iter().chain(more).collect()
-    }
-
-    fn first_waiting_for(&self, revision: ObjectId) -> Vec<ObjectId> {
         load(self.rows, Table::Locked, key(WAITING_ROW, revision)).unwrap_or_default()
     }
 

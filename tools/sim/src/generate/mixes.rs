@@ -99,13 +99,6 @@ pub(super) const REVISING: [(u32, Draw<Vec<Act>>); 2] = [
     }),
 ];
 
-/// And in those in which they also pack them.
-pub(super) const PACKING: [(u32, Draw<Vec<Act>>); 1] = [(40, |g, w, s| {
-    let (file, name) = (g.file(w, s), format!("p{}.zip", g.rng.random_range(0..3)));
-    let folder = file.rsplit_once('/').map(|(folder, _)| remove_all(w.shown(s), folder));
-    [vec![Act::Write(name, g.text())], folder.unwrap_or_else(|| vec![Act::Unlink(file)])].concat()
-})];
-
 /// What also happens in those: entries travel without their bytes.
 pub(super) const HASTE: [(u32, Draw<Step>); 2] =
     [(25, |g, _, s| Step::Talk(s, g.peer(s))), (15, |_, _, s| Step::Wait(s, 2_500))];

@@ -36,9 +36,6 @@ pub const APPEND_SEEDS: std::ops::Range<u64> = 1 << 51..1 << 52;
 /// In these seeds users save revisions, and delete what those replace.
 pub const REVISION_SEEDS: std::ops::Range<u64> = 1 << 52..1 << 53;
 
-/// In these seeds users also pack files and folders into archives.
-pub const ARCHIVE_SEEDS: std::ops::Range<u64> = 1 << 53..1 << 54;
-
 /// In these seeds sites choose hubs.
 pub const HUB_SEEDS: std::ops::Range<u64> = 1 << 41..1 << 42;
 
@@ -149,10 +146,7 @@ impl Generator {
         if APPEND_SEEDS.contains(&seed) {
             generator.work.extend(mixes::APPENDING);
         }
-        if ARCHIVE_SEEDS.contains(&seed) {
-            generator.work.extend(mixes::PACKING);
-        }
-        if REVISION_SEEDS.contains(&seed) || ARCHIVE_SEEDS.contains(&seed) {
+        if REVISION_SEEDS.contains(&seed) {
             generator.names.push("f0.dwg".into());
             generator.work.extend(mixes::REVISING);
             generator.weather.extend(mixes::HASTE);

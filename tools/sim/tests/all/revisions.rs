@@ -1,7 +1,7 @@
 //! A delete that comes ahead of the bytes of the file's revision.
 
+use hawser_sim::REVISION_SEEDS;
 use hawser_sim::history::{Act, Step};
-use hawser_sim::{ARCHIVE_SEEDS, REVISION_SEEDS};
 
 use crate::story::*;
 
@@ -63,42 +63,4 @@ fn seeds_with_revisions_keep_every_promise() {
         panic!("{}", failure.shrunk());
     }
     assert!(report.tally.get("shown: a deleted file, until its revision lands") > 0);
-}
-
-/// Bergen packs a folder of this mode, and deletes what was in it.
-fn packed(mode: u16) -> Story {
-    let story =
-        Story::after(&[mkdir("d"), Act::Chmod("d".into(), mode), write("d/x", "x"), write("d/y", "y")]);
-    hears(story, &[write("all.tar", "xy"), rm("d/x"), rm("d/y")]).shows(SKARV, &["d/", "d/x=x", "d/y=y"])
-}
-
-#[test]
-fn packed_files_stay_until_their_archive_or_the_archive_of_that_has_landed() {
-    let story = hears(packed(0o755), &[write("all.tar.gz", "z"), rm("all.tar")]);
-    story.shows(SKARV, &["d/", "d/x=x", "d/y=y"]).settle().ends_with(&["all.tar.gz=z", "d/"], &[]);
-}
-
-#[test]
-fn they_go_if_the_archive_is_deleted_or_another_site_saves_it() {
-    hears(packed(0o755), &[rm("all.tar")]).shows(SKARV, &["d/"]).settle();
-    let story = packed(0o755).meet(TERNE, BERGEN).at(TERNE, &[mv("all.tar", "all"), write("all", "more")]);
-    story.step(Step::Talk(TERNE, SKARV)).shows(SKARV, &["d/"]).settle();
-}
-
-#[test]
-fn or_if_their_folder_is_opened_up_anywhere() {
-    let opening = [Act::Chmod("d".into(), 0o755)];
-    hears(packed(0o700), &opening)
-        .shows(SKARV, &["d/"])
-        .step(Step::Talk(TERNE, BERGEN))
-        .shows(TERNE, &["d/"]);
-    packed(0o700).at(SKARV, &opening).shows(SKARV, &["d/"]).settle();
-}
-
-#[test]
-fn seeds_with_archives_keep_every_promise() {
-    let report = hawser_sim::run_seeds(ARCHIVE_SEEDS.start..ARCHIVE_SEEDS.start + 200, 1);
-    if let Some(failure) = report.failures.into_iter().next() {
-        panic!("{}", failure.shrunk());
-    }
 }
