@@ -2,7 +2,7 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (19)
+## Tried, and still open (20)
 
 - [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
@@ -19,6 +19,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [programs-directory-lock-holds-on-one-node](programs-directory-lock-holds-on-one-node.md): Two nodes can hold the lock on a directory that no shell has opened
 - [restored-site-repeats-renamed-file](restored-site-repeats-renamed-file.md): A restored site repeats a new file that has since been renamed
 - [samba-never-answers-refused-flush](samba-never-answers-refused-flush.md): Samba never answers a flush that has failed
+- [save-under-other-spelling-undoes-move](save-under-other-spelling-undoes-move.md): A save under another spelling undoes another site's move
 - [second-git-gc-takes-vessels-own-commits](second-git-gc-takes-vessels-own-commits.md): After a second `git gc` ashore, a vessel's repository has no commits until the second pack has arrived
 - [syncfs-saves-nothing](syncfs-saves-nothing.md): `sync` and `syncfs` succeed, and save nothing
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
@@ -683,6 +684,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rewriting-in-place-gives-false-enospc](rewriting-in-place-gives-false-enospc.md): Rewriting a file's blocks again and again gave `ENOSPC` on an empty disk
 - [root-deleting-attributes-wedges-node](root-deleting-attributes-wedges-node.md): Root could stop a full node by deleting files with large attributes
 - [roots-chmod-by-handle-opens-another-file](roots-chmod-by-handle-opens-another-file.md): Root's `chmod` through an `O_PATH` descriptor opened up another user's file
+- [rsync-deletes-file-whose-case-changed](rsync-deletes-file-whose-case-changed.md): rsync deletes a file whose name has changed case
 - [rsyncs-delta-passes-for-reading](rsyncs-delta-passes-for-reading.md): `rsync` from another machine replaces another site's version with no copy and no record
 - [running-program-is-overwritten-from-another-node](running-program-is-overwritten-from-another-node.md): A running program could be written over from another node
 - [running-program-is-overwritten](running-program-is-overwritten.md): A program that was running from the mount could be written over
@@ -713,7 +715,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [save-is-backdated](save-is-backdated.md): A save was dated before a backup that had taken the old bytes
 - [save-repeated-after-failed-sync-is-lost](save-repeated-after-failed-sync-is-lost.md): A save that was repeated after a failed sync was confirmed, and never reached the disk
 - [save-under-absent-vessels-version-never-commits](save-under-absent-vessels-version-never-commits.md): A save stays tentative, and `wait` hangs, while only an absent vessel has the bytes of the next version
-- [save-under-other-spelling-undoes-move](save-under-other-spelling-undoes-move.md): A save under another spelling undoes another site's move
 - [saved-copy-takes-originals-name](saved-copy-takes-originals-name.md): A file that was saved under the name of a conflict copy which had just been renamed took the original's name
 - [saves-to-displaced-file-vanish](saves-to-displaced-file-vanish.md): Saves to a file that had become a conflict copy went nowhere
 - [saves-to-open-log-never-reach-history](saves-to-open-log-never-reach-history.md): Lines saved to a file that a job holds open never reach the history, so a delete loses them

@@ -26,7 +26,6 @@ use crate::in_use::watch::LockFiles;
 use crate::locks::claims::{AskForUses, Claims};
 use crate::locks::lost::Program;
 use crate::locks::mappings::lock_mappings;
-use crate::names::kept_spelling::LeftNames;
 use crate::names::listing::{DirHandle, ListingMemory};
 use crate::names::nameless::Nameless;
 use crate::names::respelling::LastLookups;
@@ -94,7 +93,6 @@ pub(crate) struct Shared {
     /// How often this node had lost something when it last [took up its rewrites](crate::open::comeback).
     pub taken_up_at: Mutex<Fence>,
     pub last_lookups: Mutex<LastLookups>,
-    pub left_names: Mutex<LeftNames>,
     pub searches: Mutex<Searches>,
     pub documents: Mutex<Documents>,
     pub change_times: Mutex<ChangeTimes>,
@@ -165,7 +163,6 @@ impl FileSystem {
             listings: ListingMemory::default(),
             indexes: IndexMemory::default(),
             last_lookups: Mutex::new(LastLookups::new()),
-            left_names: Mutex::new(LeftNames::new()),
             searches: Mutex::new(Searches::new()),
             documents: Mutex::new(Documents::new()),
             change_times: Mutex::new(ChangeTimes::new()),

@@ -1,6 +1,5 @@
 //! Looking up, making, moving and removing names.
 
-pub(crate) mod kept_spelling;
 pub(crate) mod listing;
 pub(crate) mod nameless;
 pub(crate) mod respelling;
@@ -131,7 +130,7 @@ impl FileSystem {
         }
         let _creating = self.0.creating.read().await;
         let before = site.view().position();
-        let at = self.with_kept_spelling(caller, self.at(caller, dir, name)?, None);
+        let at = self.at(caller, dir, name)?;
         let name = self.address(caller, &at);
         let item = self.make_item(caller, process, at, Body::File(Content::EMPTY), mode, true).await?;
         let way = Way::to_new(name, &item);
@@ -265,7 +264,6 @@ impl FileSystem {
         self.outwait_release_of(&at).await;
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
         let remover = self.announce_removal(editor, &at, self.address(caller, &at)).await;
-        self.note_spelling(caller, &at, None);
         let call = self.call_for(caller.into(), Call::Unlink(at.clone(), remover));
         self.removing(&at, call).await?.map(drop).map_err(Cause::errno)
     }
@@ -380,11 +378,7 @@ impl FileSystem {
         let just_closed = self.has_just_closed(caller, &from);
         let replacers = editor.map(|editor| self.replacers(editor, target_name, present)).unwrap_or_default();
         let (source, vacated) = (self.item_at(&from), from.clone());
-        let spelt = self.with_kept_spelling(caller, to.clone(), Some(&from));
-        if !respells && mode != RenameMode::Exchange {
-            self.note_spelling(caller, &from, Some(&to.name));
-        }
-        let call = Call::Rename { from, to: spelt, mode, basis, remover, just_closed };
+        let call = Call::Rename { from, to: to.clone(), mode, basis, remover, just_closed };
         let moved = self
             .removing(&to, self.call_checked(caller.into(), call, found))
             .await?
