@@ -47,7 +47,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-sites-set-one-attribute](two-sites-set-one-attribute.md): Two sites set one attribute or stream, and one value is dropped
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (819)
+## Fixed (820)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -688,6 +688,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rsyncs-delta-passes-for-reading](rsyncs-delta-passes-for-reading.md): `rsync` from another machine replaces another site's version with no copy and no record
 - [running-program-is-overwritten-from-another-node](running-program-is-overwritten-from-another-node.md): A running program could be written over from another node
 - [running-program-is-overwritten](running-program-is-overwritten.md): A program that was running from the mount could be written over
+- [samba-client-that-leaves-loses-unlocked-records](samba-client-that-leaves-loses-unlocked-records.md): Records that a Windows program has unlocked leave the file when its connection drops
 - [samba-delete-of-renumbered-name-does-nothing](samba-delete-of-renumbered-name-does-nothing.md): A delete through Samba does nothing while the name's earlier holder is open
 - [samba-does-not-find-other-unicode-form](samba-does-not-find-other-unicode-form.md): A search through Samba misses a name in another Unicode form
 - [samba-handle-follows-rename-on-the-mount](samba-handle-follows-rename-on-the-mount.md): A rename on the mount made the node forget what a Samba client had open

@@ -63,7 +63,7 @@ impl FileSystem {
         // Those who share a file of records have built on one another's, which must not be taken from under them.
         let is_shared = !progress.began_afresh(id) && !self.0.handles.those(is_partner).is_empty();
         progress.unfinished().any(|writer| writer == id)
-            && (progress.is_half_way(id) || progress.began_afresh(id) || progress.is_rewriting(id))
+            && (progress.is_half_way(id) || progress.began_afresh(id))
             && (state.size() > 0 || state.is_emptied())
             && state.database.is_none()
             && !is_shared
