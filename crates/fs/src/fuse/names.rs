@@ -250,10 +250,15 @@ impl Adapter {
             if result == Err(Errno::STALE) {
                 directories.lock().note_refusal(thread, target);
             }
+            let moved = outcomes.iter().filter(|(_, it)| result.is_ok() && matches!(it, Outcome::MovedTo(_)));
+            let moved = moved.flat_map(|(found, _)| found.ids());
+            let aliases = Vec::from_iter(moved.filter(|id| directories.lock().is_alias(*id)));
             match result {
                 Ok(()) => reply.ok(),
                 Err(error) => reply.fail(error),
             }
+            // The kernel renames only the alias, and programs stand in the directory itself.
+            aliases.into_iter().for_each(|id| cache.vacated.look_up_after(thread, ino(id)));
             // The site may have done something else with them.
             outcomes.iter().flat_map(|(found, _)| found.ids()).for_each(|id| cache.follow_move(ino(id)));
         })

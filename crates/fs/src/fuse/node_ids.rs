@@ -125,13 +125,17 @@ impl Directories {
 
     /// The id with which to tell `thread` that `dir` is at `place`, and whether it is a new one. [`Self::sent`] must follow.
     pub fn found(&mut self, thread: u32, place: Place, dir: Ino) -> (INodeNo, bool) {
-        let is_alias = self.known(place.0).is_some_and(|parent| parent.is_alias);
+        let is_alias = self.is_alias(place.0);
         self.give_id(thread, place, dir, is_alias)
     }
 
     /// Like [`Self::found`], for a `place` that is not spelt as `dir` is.
     pub fn found_alias(&mut self, thread: u32, place: Place, dir: Ino) -> INodeNo {
         self.give_id(thread, place, dir, true).0
+    }
+
+    pub fn is_alias(&mut self, id: INodeNo) -> bool {
+        self.known(id).is_some_and(|known| known.is_alias)
     }
 
     fn give_id(&mut self, thread: u32, place: Place, dir: Ino, is_alias: bool) -> (INodeNo, bool) {
