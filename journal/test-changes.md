@@ -556,3 +556,15 @@ By reading, unless runs are given. The runs were at 2057609f, on a machine with 
 | Two more cases in which an edit goes back from a backup's name | Strengthens P75, and adds two narrow exceptions to P69 and P76 |
 | Namesakes do not merge in `Quarantine/` | An exception to the letter of P69, which P165 needs |
 | An access list gives back no bits that another site took away | Strengthens P165. It is an exception to "the later one holds", and is listed among the cases that are no conflict |
+
+b5fbd0b2's order has been put back, and `unsaved-file-takes-young-files-name` must now hold.
+
+## After 2057609f
+
+Each by a tester of that fix.
+
+| Commit | Verdict |
+|---|---|
+| 097151f5 | As strict. A unit test's input has another type, and its assertions are unchanged |
+| c8249b62 | Accepted. The reversed assertion encoded the bug, and the extended script covers what it guarded |
+| 367e1a1d, c7107a96 | They only add checks and seeds |

@@ -313,3 +313,11 @@ On four cores. "Held" means in the runs named.
 | P37, P41, P133 | No new verdict | Not tried |
 
 One database in Sq was corrupted after a stop (`evidence/db4.jsonl`). It fits a bug of SQLite 3.40.1 with `locking_mode=exclusive`, which `sqlites-own-bug.py` shows on a local disk.
+
+## Leads from the tests of the fixes after 2057609f
+
+- `refuse_twin` should miss a copy that was made before its node moved, or while it was its site's only one.
+- A rename on another node, while a rewrite's node is paused, should still move the old version.
+- A rotated log that is written without `O_APPEND` should still get its old lines back after a crash.
+- Where case is ignored, `find hull -execdir pwd -P` gives the typed spelling.
+- Only read, or run only by their own scripts: JPEG patches, the alarms for inodes and failed disks, `fetch` of old revisions, `refuse_twin`, 16c0035d, 8896a333, 05600f97, 6325b194, 22c850e9, 7e69ee39, c7107a96 and 8f1d7901.
