@@ -25,7 +25,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (21)
+## Open, and not reached (20)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-goes-into-another-sites-database](copied-log-goes-into-another-sites-database.md): A log that is copied in goes into another site's database
@@ -38,7 +38,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
 - [opened-database-lands-without-its-log](opened-database-lands-without-its-log.md): A database that is opened while its log is on its way lacks commits at other sites until it has crossed again
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
-- [pause-drops-commits-that-truncate](pause-drops-commits-that-truncate.md): A pause loses unsynced commits of a connection that truncates its journal and never unlocks
 - [pause-hides-new-file-until-saved](pause-hides-new-file-until-saved.md): After a pause, a file that was only created has no name until it is saved
 - [renamed-copy-leaves-name-missing](renamed-copy-leaves-name-missing.md): If a conflict copy is renamed before the primary has the original's bytes, the original's name is missing until they land
 - [resumed-samba-rewrite-mixes-two-versions](resumed-samba-rewrite-mixes-two-versions.md): A rewrite that is resumed after a lost connection mixes two versions
@@ -49,7 +48,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-sites-set-one-attribute](two-sites-set-one-attribute.md): Two sites set one attribute or stream, and one value is dropped
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (821)
+## Fixed (822)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -494,6 +493,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [patched-header-publishes-half-a-save](patched-header-publishes-half-a-save.md): Half a save was published if its program had closed a duplicate while the file was still empty
 - [patcher-publishes-half-a-rewrite](patcher-publishes-half-a-rewrite.md): Patching and syncing a file that another program was overwriting in place sent the half to other sites
 - [pause-after-checkpoint-corrupts-database](pause-after-checkpoint-corrupts-database.md): A pause after a checkpoint corrupted a database
+- [pause-drops-commits-that-truncate](pause-drops-commits-that-truncate.md): A pause loses unsynced commits of a connection that truncates its journal and never unlocks
 - [pause-drops-confirmed-commits](pause-drops-confirmed-commits.md): A pause loses commits that SQLite has confirmed
 - [pause-drops-exclusive-commits](pause-drops-exclusive-commits.md): A pause lost unsynced commits of a connection that never unlocks
 - [pause-in-a-save-sends-edit-to-backup](pause-in-a-save-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the node was paused
