@@ -25,7 +25,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (20)
+## Open, and not reached (19)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-goes-into-another-sites-database](copied-log-goes-into-another-sites-database.md): A log that is copied in goes into another site's database
@@ -39,7 +39,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [opened-database-lands-without-its-log](opened-database-lands-without-its-log.md): A database that is opened while its log is on its way lacks commits at other sites until it has crossed again
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
 - [pause-hides-new-file-until-saved](pause-hides-new-file-until-saved.md): After a pause, a file that was only created has no name until it is saved
-- [renamed-copy-leaves-name-missing](renamed-copy-leaves-name-missing.md): If a conflict copy is renamed before the primary has the original's bytes, the original's name is missing until they land
 - [resumed-samba-rewrite-mixes-two-versions](resumed-samba-rewrite-mixes-two-versions.md): A rewrite that is resumed after a lost connection mixes two versions
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
@@ -48,7 +47,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-sites-set-one-attribute](two-sites-set-one-attribute.md): Two sites set one attribute or stream, and one value is dropped
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (822)
+## Fixed (823)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -564,6 +563,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rename-of-reopened-temporary-empties-the-file](rename-of-reopened-temporary-empties-the-file.md): A file from `mktemp` that was renamed over another before its close showed empty at other sites, and stayed so after a crash
 - [rename-through-alias-leaves-old-working-directory](rename-through-alias-leaves-old-working-directory.md): `getcwd` keeps a folder's old name after a rename beneath another spelling
 - [rename-to-backup-hides-earlier-save](rename-to-backup-hides-earlier-save.md): A file that is saved and then renamed to a backup's name is missing until its bytes arrive
+- [renamed-copy-leaves-name-missing](renamed-copy-leaves-name-missing.md): If a conflict copy is renamed before the primary has the original's bytes, the original's name is missing until they land
 - [renamed-database-leaves-commits-behind](renamed-database-leaves-commits-behind.md): A database that is renamed while open leaves its commits behind
 - [renamed-draft-hides-its-first-sealing](renamed-draft-hides-its-first-sealing.md): A restored site that renamed a draft left other sites without that file for a while
 - [renamed-drawing-passes-for-backup](renamed-drawing-passes-for-backup.md): An editor that renames a drawing and makes another under the old name can replace a file unseen

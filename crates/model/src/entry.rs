@@ -147,6 +147,7 @@ impl Entry {
             | Action::Backdate { .. }
             | Action::Heir(_)
             | Action::CopiedBack
+            | Action::Holds
             | Action::NoteLoss { .. }
             | Action::Stored
             | Action::Dropped

@@ -160,6 +160,8 @@ pub enum Action {
     },
     /// The directory has been deleted, and this one, which took its place, stands for it wherever it is moved.
     Heir(ObjectId),
+    /// The author's site has the version's bytes, which the primary may lack, and is moving or deleting another side of its conflict.
+    Holds,
 }
 
 /// What an [`Action::Absent`] says. Each says more than the one before.

@@ -34,6 +34,8 @@ impl Level {
     pub const MODES_OF_LISTS: Self = Self(3);
     /// Adds [`crate::AttrChange::ModeFrom`].
     pub const MERGED_MODES: Self = Self(4);
+    /// Adds [`crate::Action::Holds`].
+    pub const WORD_ON_FORKS: Self = Self(4);
 }
 
 /// What a program, or a whole site, can work with. It is in every greeting, so it never gains a field.

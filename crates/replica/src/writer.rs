@@ -416,6 +416,7 @@ impl Writer {
         // Only huge extended attributes on dozens of files make a draft too large for other sites to take whole.
         let (mut entry, mut bytes) = (Vec::new(), 0);
         self.is_mid_draft = true;
+        let ops = tree.view().with_word_on_forks(ops);
         for op in ops {
             if bytes >= MAX_ENTRY_BYTES {
                 self.write(tree, uid, std::mem::take(&mut entry), None);

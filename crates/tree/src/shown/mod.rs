@@ -24,3 +24,4 @@ pub(crate) mod renamed;
 pub(crate) mod revisions;
 pub(crate) mod rights_ahead;
 pub(crate) mod shared;
+pub(crate) mod sides;

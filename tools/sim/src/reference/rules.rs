@@ -61,6 +61,7 @@ rules! {
     Dropped => "rule: dropped",
     Missing => "rule: a new primary lacks what was stored",
     Lack => "rule: a site lacks a lost save",
+    Holds => "rule: a site has the other side of a conflict",
     Absent => "rule: a version is missing",
     Found => "rule: a missing version is stored after all",
     Close => "rule: a record is closed",
@@ -227,6 +228,7 @@ impl Reference {
             Action::Heir(_) => Rule::Create,
             Action::Forget => self.forget(*seen),
             Action::Lack { .. } => Rule::Lack,
+            Action::Holds => Rule::Holds,
             Action::Abandon => {
                 self.lines[index]
                     .note(LostSave, if is_known { self.versions[&seen.version].made } else { deed });
