@@ -477,7 +477,7 @@ That happened in four tries of four, and all three nodes ended with the new vers
 
 **Refused by a reader who had not written it: the excuse is too wide.** It took a third site's delete of any branch, however old. Now the delete must cover the version that was shown.
 But it should also excuse only a site that never had the fork, and it still goes by the log's keepers, as the product does. So it passes `renamed-copy-leaves-name-missing`.
-That part is not mended, and belongs with the fix of that bug.
+Since the fix of that bug, the simulator notes which versions a site had when it made each entry, and excuses none that had the one which is awaited.
 
 ## After e6ecd185
 
@@ -525,7 +525,7 @@ Each by a tester of that fix. The simulator's checks were only read.
 | 8a86d48e | Accepted. `NeverEarly` is looser about places, as P15 requires. It also passes new files beneath a directory that has stayed, which P15 does not need. `CommitIsFinal` excuses two cases that P15 forbids, which the README lists. |
 | 17ed7d4c | **Refused.** `LateBytes` may excuse a site that never had the fork, but also excuses one that had both sides, which is `renamed-copy-leaves-name-missing`. It also accepted any old delete, which has been mended. |
 | c0ca5a58 | Accepted. Its exemption is narrow, and it forbids revival. |
-| dfa62a6f | Accepted, but slightly looser: a once-shown file in the wrong index passes. It should require `remains` for those. Not done. |
+| dfa62a6f | Accepted, but slightly looser: a once-shown file in the wrong index passes. It should require `remains` for those, and now does. |
 | ec3a0bd9 | Accepted, but it drops the plain rename and delete of a private file, which should be kept as a story of its own. It now is: `a_repeated_rename_does_not_bring_back_a_private_file_that_was_deleted`. |
 | 3658c1bd | **No verdict.** It undoes a part of a034b8d2, and `nfs-listing-beside-moves-fails` becomes a known failure. |
 | `dated-name-is-replaced-by-unsaved-file` | **No verdict.** It failed a whole run, and then 40 of 40 on a quiet machine, by an older bug that 582031db has too. It now waits until its first files are sealed, and its old form is `unsaved-file-takes-young-files-name`. Its delete and rename also follow at once. |

@@ -207,6 +207,11 @@ impl Archive {
             .any(|op| op.seen.object == object && matches!(op.action, Action::Delete { .. } | Action::Absorb))
     }
 
+    /// See [`is_only_history`].
+    pub fn is_only_history(&self, object: ObjectId) -> bool {
+        self.only_history.contains(&object)
+    }
+
     /// Every version that has been logged.
     pub fn versions(&self) -> impl Iterator<Item = (Seen, &Body)> {
         let ops = self.entries.values().flat_map(|entry| &entry.ops);

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use hawser_model::{Attrs, Body, Name, ObjectId, Place, Seen, SiteId, Time};
 use hawser_tree::{Conflict, Digest, View};
 
+use super::logs::Archive;
 use super::{Checked, Promise, ensure};
 use crate::history::Path;
 use crate::reference::{Deed, Naming, Thing};
@@ -100,7 +101,7 @@ pub fn misses_the_same(view: &View, expected: &BTreeMap<Seen, Option<SiteId>>) -
 }
 
 /// What status and history look up agrees with the objects that it is derived from.
-pub fn indexes_agree(view: &View, tree: &Tree) -> Checked {
+pub fn indexes_agree(view: &View, tree: &Tree, archive: &Archive) -> Checked {
     // A site also fetches the primary's version under a newer one. That is not counted as incoming.
     let is_newest = |seen: Seen| {
         view.object(seen.object)
@@ -133,8 +134,10 @@ pub fn indexes_agree(view: &View, tree: &Tree) -> Checked {
         let branches = view.object(id).into_iter().flat_map(|object| object.branches);
         for branch in branches.filter(|branch| branch.removal().is_some()) {
             let name = branch.pinned_from.as_ref().unwrap_or(&branch.place.name);
-            let is_found =
-                view.restorable(branch.place.parent, Some(name)).any(|remains| remains.branch == branch);
+            let is_found = match archive.is_only_history(id) {
+                true => view.restorable(branch.place.parent, Some(name)).any(|it| it.branch == branch),
+                false => view.remains(branch.place.parent, Some(name)).any(|it| it.branch == branch),
+            };
             ensure!(is_found, Promise::Reference, "the deleted {name} cannot be found beside {tree}");
         }
     }

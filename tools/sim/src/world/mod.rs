@@ -20,6 +20,7 @@ use hawser_tree::storage::MemoryRows;
 use hawser_tree::{LEAST_REFILL_MS, Stopwatch, View};
 
 use crate::check::gone::Gone;
+use crate::check::late::Had;
 use crate::check::logs::Archive;
 use crate::check::private::Privacy;
 use crate::check::replica::{Digests, indexes_agree};
@@ -49,6 +50,7 @@ pub struct World {
     ledger: Ledger,
     overwrites: Overwrites,
     gone: Gone,
+    had: Had,
     privacy: Privacy,
     digests: Digests,
     /// By the timestamp of a nomination, the versions that were committed then.
@@ -76,6 +78,7 @@ impl World {
             ledger: Ledger::default(),
             overwrites: Overwrites::default(),
             gone: Gone::default(),
+            had: Had::default(),
             privacy: Privacy::default(),
             digests: Digests::default(),
             bequests: BTreeMap::new(),
@@ -188,11 +191,11 @@ impl World {
             Step::Talk(a, b) => {
                 self.connect(a, b);
                 self.talk(&[(a, b), (b, a)])?;
-                indexes_agree(&self.view(a), self.shown(a))?;
+                indexes_agree(&self.view(a), self.shown(a), &self.archive)?;
             }
             Step::Meet(a, b) => {
                 self.meet(a, b)?;
-                indexes_agree(&self.view(a), self.shown(a))?;
+                indexes_agree(&self.view(a), self.shown(a), &self.archive)?;
             }
 
             Step::Fetch(site, from, mask) => self.fetch(site, from, mask),

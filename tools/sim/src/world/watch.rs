@@ -256,7 +256,13 @@ impl World {
                 self.view(index).totals().frozen > 0,
                 "shown: a file as it was, until it is unlocked",
             );
-            late::names_stay(&before, self.shown(index), &self.view(index), &in_turns)?;
+            late::names_stay(
+                &before,
+                self.shown(index),
+                &self.view(index),
+                &in_turns,
+                (&self.had, &self.sites[index].disk.held),
+            )?;
         }
         self.check_bytes(index)?;
         self.ledger.check_own_saves(index, self.shown(index))?;
@@ -372,6 +378,7 @@ impl World {
             let made_here = entry.id.origin == view.origin();
             if made_here {
                 disk.holds.check(entry)?;
+                self.had.note(entry, &disk.here);
             }
             // A site may land by itself a version whose bytes it has. That it has them is checked apart.
             let is_here = |(seen, body): &(Seen, &Body)| {
