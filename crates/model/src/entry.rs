@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccessChange, Action, Body, Content, EntryId, FleetChange, Lamport, MAX_BARRIERS, MAX_SYMLINK_BYTES,
-    ObjectId, Op, Origin, Time,
+    ObjectId, Op, Origin, Time, VersionId,
 };
 
 /// The most operations in one entry.
@@ -108,6 +108,15 @@ impl Entry {
         self.ops.iter().try_for_each(|op| self.check_op(op))
     }
 
+    /// The fork that the operation at `index` is [said to be for](Action::OnFork).
+    pub fn fork_of(&self, index: usize) -> Option<VersionId> {
+        let (word, op) = (&self.ops[index.checked_sub(1)?], &self.ops[index]);
+        match word.action {
+            Action::OnFork(first) if word.seen == op.seen && op.action.heeds_fork() => Some(first),
+            _ => None,
+        }
+    }
+
     fn check_op(&self, op @ Op { seen, action }: &Op) -> Result<(), EntryError> {
         let suits_root = matches!(
             action,
@@ -148,6 +157,7 @@ impl Entry {
             | Action::Heir(_)
             | Action::CopiedBack
             | Action::Holds
+            | Action::OnFork(_)
             | Action::NoteLoss { .. }
             | Action::Stored
             | Action::Dropped

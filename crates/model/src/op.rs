@@ -162,6 +162,9 @@ pub enum Action {
     Heir(ObjectId),
     /// The author's site has the version's bytes, which the primary may lack, and is moving or deleting another side of its conflict.
     Holds,
+    /// The author saw the version on the fork that began with this one. Should the version be forgotten, the next operation
+    /// is for that fork, or for nothing.
+    OnFork(VersionId),
 }
 
 /// What an [`Action::Absent`] says. Each says more than the one before.
@@ -188,6 +191,12 @@ impl Action {
     /// Whether it sets attributes or a modification time, and nothing else.
     pub fn changes_attributes(&self) -> bool {
         matches!(self, Self::SetAttrs(_) | Self::SetAccess(_) | Self::ReplaceAttrs(_))
+    }
+
+    /// Whether an [`Self::OnFork`] decides which branch it is for.
+    pub fn heeds_fork(&self) -> bool {
+        matches!(self, Self::Move { pin: false, .. } | Self::Guard { .. } | Self::Delete { .. })
+            || self.changes_attributes()
     }
 
     /// Whether it can bring a deleted file back without giving it new bytes.

@@ -5,7 +5,9 @@
 //! rather than applied: a deleted directory is shown for as long as something in it is, and names
 //! are made unique when they are listed.
 
-use hawser_model::{Absence, Action, AttrChange, Csn, Entry, Keeper, MAX_BARRIERS, ObjectId, Op, Seen};
+use hawser_model::{
+    Absence, Action, Added, AttrChange, Csn, Entry, Keeper, MAX_BARRIERS, ObjectId, Op, Seen, VersionId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::attributes::{note_if_set_aside, set_attrs};
@@ -42,6 +44,9 @@ pub struct Context {
     pub arrival: Arrival,
     /// See [`Entry::ashore`].
     pub ashore: bool,
+    /// See [`Entry::fork_of`].
+    #[serde(with = "Added::<8843>")]
+    pub fork: Option<VersionId>,
 }
 
 impl Context {
@@ -52,6 +57,7 @@ impl Context {
         Self {
             arrival: Arrival { csn, lamport: entry.lamport, origin, index: index as u64, by },
             ashore: entry.ashore,
+            fork: entry.fork_of(index),
         }
     }
 }
@@ -132,6 +138,10 @@ pub fn apply(
     let found = object.find(op.seen.version, || around.old_version(op.seen));
     let is_forgotten = found.is_none();
     let mut seen = found.unwrap_or_else(|| object.stand_in(op.seen.version, context));
+    if let Some(fork) = context.fork.filter(|_| is_forgotten) {
+        let Some(branch) = object.fork_from(fork) else { return Ok(Outcome::AlreadyDone) };
+        seen.branch = branch;
+    }
     // Late changes are to real versions. A stand-in has only the depth of one.
     let attrs_seen = |object: &Object, seen: &OldVersion| {
         if is_forgotten { seen.attrs.clone() } else { object.attrs_of(seen) }
@@ -314,6 +324,7 @@ pub fn apply(
             }
             Ok(Outcome::Applied)
         }
+        Action::OnFork(_) => Ok(Outcome::Applied),
         Action::Holds => {
             let site = context.arrival.by.site;
             if branch.head.id == seen.version.id && !branch.holders.contains(&site) {

@@ -6,6 +6,7 @@
 //!
 //! - a forgotten version of a file that is still known counts as its first, so a save on it forks. Only its author may read
 //!   that, unless its site has saved the same bytes there before. A move of it revives nothing;
+//! - but a move, a delete or a change of attributes that names a fork is for that fork, and does nothing once it is forgotten too;
 //! - a save on a file that is forgotten altogether makes it again, under `Recovered/`;
 //! - anything else that is done to such a file holds no bytes, and does nothing. A site that has moved or kept it
 //!   saves it again.
@@ -28,6 +29,11 @@ impl Object {
         let first = version(id, &head.body, head.mtime, None, context);
         let attrs = Attrs::new(FILE_MODE, context.arrival.by.uid, 0);
         OldVersion { branch: 0, version: first, attrs, parent: self.trunk().place.parent }
+    }
+
+    /// The index of the fork that began with the version `first`.
+    pub fn fork_from(&self, first: VersionId) -> Option<usize> {
+        self.branches.iter().position(|branch| branch.fork.is_some_and(|(it, _)| it == first))
     }
 
     /// The branch on which the site that saved `new` on a forgotten version has saved the same bytes already.

@@ -57,7 +57,7 @@ impl Marks {
         let is_aside = matches!(
             (&op.action, step.outcome),
             (_, Outcome::Forked | Outcome::MoveMetMove | Outcome::DeleteMetEdit | Outcome::DeleteMetMove)
-                | (Action::Move { .. }, Outcome::Applied)
+                | (Action::Move { .. } | Action::OnFork(_), Outcome::Applied)
         );
         let edited = match step.outcome {
             _ if is_aside => 0..0,

@@ -212,8 +212,12 @@ impl Replay {
     ) -> Result<Step, Inapplicable> {
         let mut state = self.state(op.seen.object, layer).take();
         let forked = state.as_ref().filter(|object| object.branches.len() > 1);
-        let branch =
-            forked.and_then(|object| tree.view().find(object, op.seen)).map_or(0, |found| found.branch);
+        let branch = forked
+            .and_then(|object| match tree.view().find(object, op.seen) {
+                Some(found) => Some(found.branch),
+                None => object.fork_from(context.fork?),
+            })
+            .unwrap_or(0);
         let is_repeat = layer == Layer::Shown && context.arrival.csn.is_some();
         let former = Former::of(tree, state.as_ref().filter(|_| !is_repeat), op);
         let mut around = Around { tree, replay: self, layer, is_repeat, walked: Vec::new() };

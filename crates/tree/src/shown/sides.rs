@@ -10,12 +10,18 @@ use crate::View;
 
 impl View<'_> {
     /// A draft's `ops`, which have yet to be applied, with that word.
-    pub fn with_word_on_forks(&self, mut ops: Vec<Op>) -> Vec<Op> {
-        let held = self.sides_held(&ops);
-        if !held.is_empty() && self.level() >= Level::WORD_ON_FORKS {
-            ops.splice(..0, held.into_iter().map(|seen| Op { seen, action: Action::Holds }));
+    pub fn with_word_on_forks(&self, ops: Vec<Op>) -> Vec<Op> {
+        if !ops.iter().any(|op| op.action.heeds_fork()) || self.level() < Level::WORD_ON_FORKS {
+            return ops;
         }
-        ops
+        let held = self.sides_held(&ops).into_iter().map(|seen| Op { seen, action: Action::Holds });
+        held.chain(ops.into_iter().flat_map(|op| self.naming_of_fork(&op).into_iter().chain([op]))).collect()
+    }
+
+    /// These rows may be an old backup, and the fleet may have forgotten which side the version was on.
+    fn naming_of_fork(&self, op: &Op) -> Option<Op> {
+        let (first, _) = op.action.heeds_fork().then(|| self.branch_of(op.seen))??.fork?;
+        Some(Op { seen: op.seen, action: Action::OnFork(first) })
     }
 
     /// Other sites' versions that are here, of the files from which `ops` take a side away. Since the bytes

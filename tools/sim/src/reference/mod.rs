@@ -36,6 +36,8 @@ pub struct Reference {
 struct Line {
     object: ObjectId,
     head: VersionId,
+    /// The version that it began with, if it is a fork.
+    fork: Option<VersionId>,
     place: Place,
     /// The operation that brought it to its place.
     arrival: Deed,
@@ -218,9 +220,10 @@ impl Reference {
     }
 
     fn redo(&mut self, entry: &Entry) {
-        for op in &entry.ops {
+        for (index, op) in entry.ops.iter().enumerate() {
             let rule = self.apply(
                 op,
+                entry.fork_of(index),
                 Deed {
                     order: self.fired.len() + 1,
                     lamport: entry.lamport,
@@ -239,6 +242,7 @@ impl Reference {
         self.lines.push(Line {
             object,
             head,
+            fork: None,
             place,
             arrival,
             pinned_from: None,

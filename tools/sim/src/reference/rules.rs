@@ -62,6 +62,7 @@ rules! {
     Missing => "rule: a new primary lacks what was stored",
     Lack => "rule: a site lacks a lost save",
     Holds => "rule: a site has the other side of a conflict",
+    OnFork => "rule: a change names its fork",
     Absent => "rule: a version is missing",
     Found => "rule: a missing version is stored after all",
     Close => "rule: a record is closed",
@@ -83,7 +84,12 @@ impl Rule {
 }
 
 impl Reference {
-    pub(super) fn apply(&mut self, op @ Op { seen, action }: &Op, deed: Deed) -> Rule {
+    pub(super) fn apply(
+        &mut self,
+        op @ Op { seen, action }: &Op,
+        fork: Option<VersionId>,
+        deed: Deed,
+    ) -> Rule {
         if let Action::Create { place, body, mtime, attrs } = action {
             let line = self.begin_line(seen.object, seen.version, place.clone(), deed);
             self.add_version(seen.version, line, None, (body, *mtime, attrs.clone()), deed);
@@ -92,7 +98,7 @@ impl Reference {
         }
         // An operation finds its file by the version that its author saw.
         let is_known = !self.versions[&seen.version].forgotten;
-        let first = self.lines_of(seen.object).next();
+        let first = self.lines_of(seen.object).find(|line| fork.is_none() || self.lines[*line].fork == fork);
         let index = match first {
             _ if is_known => self.versions[&seen.version].line,
             Some(first) if *action != Action::Forget => first,
@@ -111,6 +117,7 @@ impl Reference {
                 let attrs = twin.unwrap_or(attrs);
                 let index =
                     if forks { self.begin_line(line.object, *version, line.place, deed) } else { index };
+                self.lines[index].fork = if forks { Some(*version) } else { line.fork };
                 self.lines[index].pinned_from = line.pinned_from;
                 self.lines[index].journeys = line.journeys;
                 self.lines[index].assumed_owner = if is_known { line.assumed_owner } else { Some(deed.uid) };
@@ -229,6 +236,7 @@ impl Reference {
             Action::Forget => self.forget(*seen),
             Action::Lack { .. } => Rule::Lack,
             Action::Holds => Rule::Holds,
+            Action::OnFork(_) => Rule::OnFork,
             Action::Abandon => {
                 self.lines[index]
                     .note(LostSave, if is_known { self.versions[&seen.version].made } else { deed });
@@ -300,7 +308,9 @@ impl Reference {
         let is_known = !self.versions[&seen.version].forgotten;
         let lines: Vec<usize> = self.lines_of(seen.object).collect();
         let of_file = self.versions.iter().filter(|(_, version)| lines.contains(&version.line));
-        let reached = of_file.filter(|(id, _)| !is_known || self.ancestry(**id).any(|it| it == seen.version));
+        let from = if is_known { Some(seen.version) } else { self.lines[index].fork };
+        let reached =
+            of_file.filter(|(id, _)| from.is_none_or(|from| self.ancestry(**id).any(|it| it == from)));
         let (owned, others): (Vec<VersionId>, Vec<VersionId>) =
             reached.map(|(id, _)| *id).partition(|id| self.versions[id].attrs.uid == owner);
         for change in changes {

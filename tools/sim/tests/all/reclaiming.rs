@@ -267,3 +267,25 @@ fn a_forgotten_version_that_is_still_shown_can_be_changed_like_any_other() {
             ],
         );
 }
+
+/// Terne is restored to when it had a copy. The fleet has since done `meanwhile` to that, and has forgotten the version.
+fn on_forgotten_copy(meanwhile: Act, aboard: Act) -> Story {
+    let story = Story::after(&[write("f", "0")]).step(Step::KeepNothing);
+    let story = story.at(SKARV, &[write("f", "s")]).at(TERNE, &[write("f", "t")]).commit(&[SKARV, TERNE]);
+    let story = story.step(Step::Backup(TERNE)).at(BERGEN, &[meanwhile]).settle().tidy_all().settle();
+    story.step(Step::Restore(TERNE)).at(TERNE, &[aboard]).settle()
+}
+
+#[test]
+fn what_is_done_to_a_forgotten_copy_is_not_done_to_its_original() {
+    let copy = "f (conflict from Terne)";
+    on_forgotten_copy(rm(copy), mv(copy, "crew")).ends_with(&["f=s", "crew=t"], &[]);
+    on_forgotten_copy(rm(copy), rm(copy)).ends_with(&["f=s"], &[]);
+    for meanwhile in [rm(copy), write(copy, "b")] {
+        for aboard in [mv(copy, "crew"), Act::Chmod(copy.into(), 0o666)] {
+            let story = on_forgotten_copy(meanwhile.clone(), aboard);
+            let file = story.0.view(BERGEN).lookup(Ino::ROOT, &Name::new("f").unwrap()).unwrap();
+            assert_eq!(file.attrs.mode, 0o644);
+        }
+    }
+}
