@@ -2,11 +2,12 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (20)
+## Tried, and still open (21)
 
 - [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [first-save-through-duplicate-loses-its-name](first-save-through-duplicate-loses-its-name.md): After a crash, a program's first save through a duplicate is a copy, and the older version has the name
+- [full-disk-refuses-a-logs-rotation](full-disk-refuses-a-logs-rotation.md): On a full disk, rotating an open log fails
 - [full-lone-node-refuses-a-logs-rotation](full-lone-node-refuses-a-logs-rotation.md): On a lone node's full disk, rotating an open log fails
 - [git-gc-takes-vessels-own-commits](git-gc-takes-vessels-own-commits.md): After `git gc` ashore, a vessel's repository has no commits until the pack has arrived
 - [hidden-append-by-flag-is-misplaced](hidden-append-by-flag-is-misplaced.md): A node that cannot look at a program puts its appends by `RWF_APPEND` in conflict copies
@@ -237,8 +238,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [fsync-waits-only-for-anothers-release](fsync-waits-only-for-anothers-release.md): An `fsync` waited half a second for a handle that its own program still had mapped
 - [full-disk-during-flush-stalls-node](full-disk-during-flush-stalls-node.md): A node applied nothing after its metadata store had met a full disk in a flush
 - [full-disk-fails-a-reader](full-disk-fails-a-reader.md): A reader got the error of another program's mapping
+- [full-disk-lets-half-a-temporary-take-vacated-name](full-disk-lets-half-a-temporary-take-vacated-name.md): On a full disk, `mv --backup` gave half a file the name
 - [full-disk-loses-wal-commits](full-disk-loses-wal-commits.md): A reader on a full disk undid a database's commits
-- [full-disk-refuses-a-logs-rotation](full-disk-refuses-a-logs-rotation.md): On a full disk, rotating an open log to a free name failed
 - [full-primary-stops-all-sharing](full-primary-stops-all-sharing.md): A full disk at the primary stopped the other sites from sharing
 - [git-broken-by-conflict-copy](git-broken-by-conflict-copy.md): A conflict copy of a branch broke git at every site
 - [glance-and-closed-flag-pass-for-reading](glance-and-closed-flag-pass-for-reading.md): A stale editor that first patched the header through another open saved with no copy or record

@@ -2,8 +2,6 @@
 //!
 //! **A name moves only with its bytes**, so they are saved before the file is renamed. And a file that is removed takes with it
 //! only the writes that its remover could have read, or that came later. Any other brings it back.
-//!
-//! A log is whole without its last lines. So it may move to a free name, though a full disk refuses those.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -12,10 +10,10 @@ use std::time::{Duration, Instant};
 use hawser_model::{Body, Content};
 use hawser_replica::Command;
 use hawser_site::{Role, Site};
-use hawser_tree::{At, Fate, Ino, is_lock_name};
+use hawser_tree::{At, Ino, is_lock_name};
 
 use crate::open::file::{OpenFile, State};
-use crate::open::progress::{Change, SAVE_AFTER};
+use crate::open::progress::SAVE_AFTER;
 use crate::{Caller, Errno, FileSystem, Result, ToSave};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
@@ -130,21 +128,6 @@ impl FileSystem {
         Err(error)
     }
 
-    /// Whether the saved file is whole, all that is staged here are appends, and its move replaces nothing.
-    /// A process that renames a file of its own making is saving it, however it has written that.
-    async fn is_rotation(&self, caller: Caller, ino: Ino, to: &At) -> bool {
-        for (_, file) in self.open_as(ino) {
-            let state = file.state.lock().await;
-            if state.base().size == 0 || state.progress.change() > Change::Appended {
-                return false;
-            }
-        }
-        let is_maker = |process| self.0.editors.lock().is_maker(process, ino);
-        self.0.site.view().tree().writing(ino).is_none_or(|it| it.fate == Fate::Sealed)
-            && !self.0.threads.process_of(caller.thread).is_some_and(is_maker)
-            && self.item_at(to).is_none()
-    }
-
     /// Call it before the file at `from` takes the name `to`.
     pub(super) async fn bring_bytes_along(&self, caller: Caller, from: &At, to: &At) -> Result<()> {
         let Some(file) = self.item_at(from).filter(|it| !it.body.is_directory()) else { return Ok(()) };
@@ -154,7 +137,6 @@ impl FileSystem {
         let was_taken = self.needs_all_bytes(to);
         if let Err(error) = self.save_written(ino).await
             && (was_taken || self.needs_all_bytes(to))
-            && !(error == Errno::NOSPC && self.is_rotation(caller, ino, to).await)
         {
             return Err(error);
         }
