@@ -26,13 +26,15 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (18)
+## Open, and not reached (20)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-goes-into-another-sites-database](copied-log-goes-into-another-sites-database.md): A log that is copied in goes into another site's database
+- [crash-brings-rotated-log-back-over-its-successor](crash-brings-rotated-log-back-over-its-successor.md): If a node crashes just after a log is rotated, and the new one was not opened to append, both names have the old lines
 - [crash-undoes-synced-removals](crash-undoes-synced-removals.md): A crash undoes a synced delete if its successor was open already, or is durable in part
 - [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
 - [departed-samba-writers-records-go-to-a-copy](departed-samba-writers-records-go-to-a-copy.md): Two Windows programs' records leave their file when both lose their connections
+- [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
 - [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
 - [mirror-from-old-disk-keeps-what-source-closed](mirror-from-old-disk-keeps-what-source-closed.md): If the node that runs `import --mirror` is put back from an old disk, later passes can leave open what the source has closed
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
@@ -47,7 +49,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-sites-set-one-attribute](two-sites-set-one-attribute.md): Two sites set one attribute or stream, and one value is dropped
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (824)
+## Fixed (827)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -499,6 +501,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [pause-in-a-save-sends-edit-to-backup](pause-in-a-save-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the node was paused
 - [pause-removes-exclusive-lock-file](pause-removes-exclusive-lock-file.md): An `O_EXCL` lock file vanished with its paused node, and came back
 - [pause-rolls-back-commit-beside-open-query](pause-rolls-back-commit-beside-open-query.md): A pause rolled back a commit that was made beside an open query
+- [pause-turns-chgrp-into-private-file](pause-turns-chgrp-into-private-file.md): A `chgrp` during a pause made a file private
 - [pause-undoes-chmod-of-file-being-rewritten](pause-undoes-chmod-of-file-being-rewritten.md): After a pause, a `chmod` of a file that was being rewritten was undone
 - [pause-undoes-closed-truncation](pause-undoes-closed-truncation.md): After a pause, a file that was emptied and closed had its old bytes again
 - [pause-unprotects-running-program](pause-unprotects-running-program.md): After a pause of its node a running program can be overwritten
@@ -732,6 +735,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [second-takeover-leaves-two-primaries](second-takeover-leaves-two-primaries.md): A second takeover left two primaries
 - [second-writer-lets-refused-rewrite-through](second-writer-lets-refused-rewrite-through.md): With two descriptors on a file, a rewrite that the full disk had refused took the name
 - [seed-signs-damaged-pack](seed-signs-damaged-pack.md): A seed with a damaged file passed for sound
+- [seeded-join-supersedes-working-site](seeded-join-supersedes-working-site.md): A second seeded join superseded a site that had not yet had a link
 - [sendfile-during-truncation-gives-zeros](sendfile-during-truncation-gives-zeros.md): A `sendfile` during a truncation on the same node gave zeros
 - [sendfile-of-growing-file-gives-zeros](sendfile-of-growing-file-gives-zeros.md): `sendfile` of a growing file sent zeros
 - [sendfile-reads-old-version](sendfile-reads-old-version.md): `sendfile` missed another node's save
@@ -814,6 +818,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [superseded-site-sends-log-without-database](superseded-site-sends-log-without-database.md): A superseded site delivered a database's log, which overwrote the fleet's commits
 - [superseded-transfer-blocks-all-incoming](superseded-transfer-blocks-all-incoming.md): Half of a version that nobody wanted kept all incoming files out
 - [sweep-destroys-what-is-under-an-unreadable-list](sweep-destroys-what-is-under-an-unreadable-list.md): A sweep deleted the chunks under a list that it could not read
+- [synced-commits-stay-home-after-journal-is-turned-off](synced-commits-stay-home-after-journal-is-turned-off.md): Commits stayed at their site once the journal was turned off
 - [synced-record-is-taken-back](synced-record-is-taken-back.md): A record that had been synced was only in a copy after an idle writer's node died
 - [takeover-drops-commits-within-reach](takeover-drops-commits-within-reach.md): A new primary began to commit before it had adopted a linked site's longer log
 - [temporary-files-make-restore-revive-old-deletes](temporary-files-make-restore-revive-old-deletes.md): `restore` of a folder in which temporary files came and went also brings back what was deleted long before

@@ -1,6 +1,6 @@
 //! Prepares a data directory: for a new fleet, from a token, or afresh after damage. Also makes seeds.
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -31,6 +31,11 @@ impl Addresses {
     /// Whether what it advertises is `0.0.0.0` or the like, which no other machine can dial.
     pub fn is_wildcard(&self) -> bool {
         self.advertise.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified())
+    }
+
+    /// Whether what it advertises is one of this machine's own addresses, as only those can be bound.
+    fn is_of_this_machine(&self) -> bool {
+        self.advertise.to_socket_addrs().into_iter().flatten().any(|it| UdpSocket::bind((it.ip(), 0)).is_ok())
     }
 
     /// Advertises, in place of a wildcard, the address from which this machine reaches one of `peers`.
@@ -101,7 +106,9 @@ pub async fn join(
         let names = Names::default();
         let grant = match apply(&application, &names).await {
             Err(refusal @ Error::Refused(_))
-                if seed.is_some() && !crate::rebuild::answers(&addresses.advertise) =>
+                if seed.is_some()
+                    && addresses.is_of_this_machine()
+                    && !crate::rebuild::answers(&addresses.advertise) =>
             {
                 application.may_repeat = true;
                 apply(&application, &names).await.map_err(|_| refusal)?

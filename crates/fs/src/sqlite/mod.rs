@@ -97,7 +97,12 @@ impl FileSystem {
             return Role::default();
         }
         let [journal, wal] = [Companion::Journal, Companion::Wal].map(|it| view.companion_of(&place, it));
-        let may_roll_back = |it: &Item| it.body.bytes_apart().is_some() && view.is_being_written(it.ino);
+        // One that SQLite has voided and closed is held for as long as the lock is.
+        let may_roll_back = |it: &Item| {
+            it.body.bytes_apart().is_some()
+                && view.is_being_written(it.ino)
+                && self.0.files.get(it.ino).is_some()
+        };
         Role {
             database: journal.as_ref().or(wal.as_ref()).map(|_| file.ino),
             companion: None,

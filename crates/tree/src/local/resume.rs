@@ -153,6 +153,8 @@ impl Edit<'_, '_> {
 fn with_changes_since(restored: &Attrs, now: &Attrs, own: &Attrs) -> Attrs {
     let mut attrs = own.clone();
     attrs.apply_all(&restored.changes_to(now));
+    // A new group repeats no bits of the old mode, so it cannot undo what the rewrite has closed.
+    let now = &Attrs { gid: restored.gid, ..now.clone() };
     if [own, now].iter().any(|it| it.same_access(restored)) { attrs } else { attrs.no_wider_than(own) }
 }
 
