@@ -4,7 +4,7 @@
 //! that yet, for lack of a name server or because a stranger has the port, serves without it and keeps trying.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use hawser_trust::Identity;
@@ -37,8 +37,16 @@ pub(crate) async fn listen(
     if answer.as_ref().is_ok_and(|all| !all.iter().any(is_of_use)) {
         // With a dot at its end it is in no `/etc/hosts`, so the name server says what it means to others.
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_end_matches('.');
+        let loopback = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         answer = match names.look_up(&format!("{host}.:{port}"), patience).await {
             Ok(all) if all.iter().any(is_of_use) => Ok(all),
+            // It means loopback to all, as where a whole fleet is tried out on one machine.
+            Ok(all) if all.contains(&loopback) && !remembered.iter().any(is_of_use) => {
+                tracing::warn!(
+                    "the name server gives loopback for {address}, so no other machine can call this node"
+                );
+                return bind(loopback).await.map(Ok);
+            }
             other => Err(io::Error::new(
                 other.err().map_or(io::ErrorKind::NotFound, |error| error.kind()),
                 "on this machine that name means loopback, and no name server gives another address. \
