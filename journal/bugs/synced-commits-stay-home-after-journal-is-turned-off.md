@@ -6,4 +6,4 @@ Status: fixed
 **Cause.** SQLite leaves the voided journal there, closed but still held. `may_roll_back` in crates/fs/src/sqlite/mod.rs takes any held journal that has bytes for a live one, so no `fsync` sends the database, and no journal ends any more.
 **Fix.** A journal keeps its database at home only while it is open on the writer's node.
 **Test.** `tests/defects/clients/synced-commits-stay-home-after-journal-is-turned-off.sh`.
-**Cost.** None.
+**Cost.** A look through the open handles at each write of a transaction.

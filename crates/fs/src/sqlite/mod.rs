@@ -101,7 +101,7 @@ impl FileSystem {
         let may_roll_back = |it: &Item| {
             it.body.bytes_apart().is_some()
                 && view.is_being_written(it.ino)
-                && self.0.files.get(it.ino).is_some()
+                && !self.0.handles.those(|handle| handle.file.ino == it.ino).is_empty()
         };
         Role {
             database: journal.as_ref().or(wal.as_ref()).map(|_| file.ino),
