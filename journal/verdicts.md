@@ -321,3 +321,7 @@ One database in Sq was corrupted after a stop (`evidence/db4.jsonl`). It fits a 
 - A rotated log that is written without `O_APPEND` should still get its old lines back after a crash.
 - Where case is ignored, `find hull -execdir pwd -P` gives the typed spelling.
 - Only read, or run only by their own scripts: JPEG patches, the alarms for inodes and failed disks, `fetch` of old revisions, `refuse_twin`, 16c0035d, 8896a333, 05600f97, 6325b194, 22c850e9, 7e69ee39, c7107a96 and 8f1d7901.
+- After SQLite's writers were killed, another site had `-mj…` files and three journals. Whether those were hot was not checked.
+- If all three nodes of a site restart and one lacks its port, the site waits for it.
+- By reading: `regrant.rs` finds `keeps_list` before it drops the change of the list, so a mask may become the group's rights. A name with `\nhint: ` in it may still forge a hint.
+- No tester has run the merging of modes, newlines in errors, or the mendings of the regressions that testers found.
