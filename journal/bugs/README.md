@@ -2,7 +2,7 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (21)
+## Tried, and still open (22)
 
 - [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
@@ -22,6 +22,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [samba-never-answers-refused-flush](samba-never-answers-refused-flush.md): Samba never answers a flush that has failed
 - [save-under-other-spelling-undoes-move](save-under-other-spelling-undoes-move.md): A save under another spelling undoes another site's move
 - [second-git-gc-takes-vessels-own-commits](second-git-gc-takes-vessels-own-commits.md): After a second `git gc` ashore, a vessel's repository has no commits until the second pack has arrived
+- [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [syncfs-saves-nothing](syncfs-saves-nothing.md): `sync` and `syncfs` succeed, and save nothing
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
@@ -238,6 +239,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [former-primary-cannot-be-revoked](former-primary-cannot-be-revoked.md): The keys of a site that had held the fleet's authority could not be revoked
 - [free-directory-lock-is-refused](free-directory-lock-is-refused.md): `flock -n` can be refused a free directory
 - [fsync-waits-only-for-anothers-release](fsync-waits-only-for-anothers-release.md): An `fsync` waited half a second for a handle that its own program still had mapped
+- [full-disk-drops-drawings-that-another-deleted](full-disk-drops-drawings-that-another-deleted.md): One user could make a site give up another's drawings
 - [full-disk-during-flush-stalls-node](full-disk-during-flush-stalls-node.md): A node applied nothing after its metadata store had met a full disk in a flush
 - [full-disk-fails-a-reader](full-disk-fails-a-reader.md): A reader got the error of another program's mapping
 - [full-disk-lets-half-a-temporary-take-vacated-name](full-disk-lets-half-a-temporary-take-vacated-name.md): On a full disk, `mv --backup` gave half a file the name
@@ -775,7 +777,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [smb-big-directory](smb-big-directory.md): A folder of 100,000 files cannot be listed through Samba
 - [sound-mount-is-called-unmounted](sound-mount-is-called-unmounted.md): A working mount was called unmounted
 - [sparse-file-stops-rescue](sparse-file-stops-rescue.md): A sparse file filled the disk that a rescue wrote to
-- [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [sqlite-gives-up-on-the-index-too-soon](sqlite-gives-up-on-the-index-too-soon.md): SQLite gave up on a database that another node had open for over ten seconds
 - [sqlite-journal-reader-undoes-commits](sqlite-journal-reader-undoes-commits.md): A `SELECT` at another site rolled a committed transaction back
 - [sqlite-retries-outlast-their-timeout](sqlite-retries-outlast-their-timeout.md): On a busy machine an SQLite statement with a timeout of 1 s waited for over 10 s

@@ -468,8 +468,8 @@ impl Site {
                 Protection::None if is_new => Claim::UntilTight,
                 Protection::None => Claim::Spare,
                 _ if !is_catching_up || site.has_given_up(past) => Claim::Protected,
-                Protection::Own(_) | Protection::Spooled(_) if !is_new => Claim::Protected,
-                Protection::Own(_) | Protection::Spooled(_) | Protection::Full => Claim::Required(purpose),
+                Protection::Own(_) if !is_new => Claim::Protected,
+                Protection::Own(_) | Protection::Full => Claim::Required(purpose),
             };
             // What may give way comes after all that may not.
             let mut pages = with_history;

@@ -37,9 +37,6 @@ pub(super) enum Protection {
     Own(u32),
     /// Nobody's.
     Full,
-    /// This user's, who has saved it as a [fleeting](hawser_tree::is_fleeting) file that another has removed. Or anybody's,
-    /// while the user [floods the disk](super::usage::Usage::floods) with such files.
-    Spooled(u32),
 }
 
 /// What an administrator has released: of one user's versions, or of everybody's.
@@ -81,8 +78,6 @@ impl Guarantee {
         let is_deleted_by_root = past.deleter == Some(ROOT);
         if has_expired || is_released || is_deleted_by_root && ended.uid == ROOT {
             Protection::None
-        } else if past.is_fleeting && ended.uid != saved.uid {
-            Protection::Spooled(saved.uid)
         } else if !is_new || ended.uid != saved.uid {
             Protection::Full
         } else if is_deleted_by_root {
@@ -195,7 +190,6 @@ pub(super) mod tests {
             saved_at: Lamport(3),
             ended_at: Lamport(5),
             deleter: None,
-            is_fleeting: false,
         }
     }
 

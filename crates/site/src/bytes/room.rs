@@ -270,19 +270,10 @@ impl Site {
             let mut claims = Vec::new();
             let most = needs.values().copied().max().filter(|_| horizon.keeps_unprotected());
             claims.extend(most.map(|bytes| (Protection::None, bytes, bytes)));
-            let usage = self.0.keeper.room.usage.lock().clone();
-            let ample = needs
-                .values()
-                .copied()
-                .max()
-                .unwrap_or(0)
-                .saturating_add(space.headroom_bytes + margin(&space));
-            claims.extend(usage.iter().flat_map(|it| it.floods(&space)).map(|flood| (flood, ample, 1)));
             for (uid, bytes) in &needs {
-                let own = uid.iter().flat_map(|uid| [Protection::Spooled(*uid), Protection::Own(*uid)]);
-                claims.extend(own.map(|own| (own, bytes.saturating_add(SLACK_BYTES), 1)));
+                claims.extend(uid.map(|uid| (Protection::Own(uid), bytes.saturating_add(SLACK_BYTES), 1)));
             }
-            let usage = usage.filter(|_| is_pressed(&space));
+            let usage = self.0.keeper.room.usage.lock().clone().filter(|_| is_pressed(&space));
             for (uid, user) in usage.into_iter().flat_map(|usage| usage.users) {
                 let bytes = space.headroom_bytes + user.incoming_bytes.min(margin(&space));
                 claims.extend((user.incoming_bytes > 0).then_some((Protection::Own(uid), bytes, bytes)));

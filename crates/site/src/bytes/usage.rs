@@ -3,17 +3,14 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use hawser_content::{Space, Store};
+use hawser_content::Store;
 use hawser_model::Content;
 use hawser_tree::Holding;
 
 use super::guarantee::Protection;
-use super::history::{Horizon, margin, shortfall};
+use super::history::{Horizon, shortfall};
 use super::room::is_pressed;
 use crate::Site;
-
-/// So few files are no flood, however large they are.
-const FEW_FILES: u64 = 4;
 
 /// Sizes are those of the files, before compression and whatever they share.
 #[derive(Clone, Default)]
@@ -35,9 +32,6 @@ pub(super) struct UserUsage {
     pub last_cleared: Option<i64>,
     /// What they have saved at other sites, and has yet to come.
     pub incoming_bytes: u64,
-    /// What is kept as [`Protection::Spooled`].
-    spooled_bytes: u64,
-    spooled_files: u64,
 }
 
 /// A disk that is nearly full, and has nothing left that it may give up.
@@ -54,12 +48,6 @@ fn add(sum: &mut u64, content: Content) {
 }
 
 impl Usage {
-    /// The spooled files of each user who has saved more of them than the disk's margin.
-    pub fn floods(&self, space: &Space) -> Vec<Protection> {
-        let floods = |user: &UserUsage| user.spooled_files > FEW_FILES && user.spooled_bytes > margin(space);
-        self.users.iter().filter(|(_, user)| floods(user)).map(|(uid, _)| Protection::Spooled(*uid)).collect()
-    }
-
     pub fn count(&mut self, holding: &Holding, horizon: &Horizon, store: &Store) {
         let mut kept = Vec::from_iter(holding.shown().chain(holding.incoming()));
         for (content, by) in holding.incoming() {
@@ -75,13 +63,7 @@ impl Usage {
                 user.last_cleared = user.last_cleared.max(Some(past.ended.seconds));
             } else if horizon.keeps(past) && store.holds(past.content).unwrap_or(false) {
                 kept.push((past.content, past.saved));
-                let protection = horizon.guarantee.protection(past);
-                if let Protection::Spooled(uid) = protection {
-                    let user = self.users.entry(uid).or_default();
-                    add(&mut user.spooled_bytes, past.content);
-                    user.spooled_files += 1;
-                }
-                match protection {
+                match horizon.guarantee.protection(past) {
                     Protection::None => add(&mut self.unprotected_bytes, past.content),
                     _ => add(&mut self.protected_bytes, past.content),
                 }

@@ -24,8 +24,6 @@ pub struct Past {
     pub ended_at: Lamport,
     /// The user who has deleted its file, at this version or a later one.
     pub deleter: Option<u32>,
-    /// See [`crate::is_fleeting`].
-    pub is_fleeting: bool,
 }
 
 /// All the content that one object accounts for.
@@ -104,7 +102,6 @@ fn past(object: Option<&Object>, mut versions: Vec<OldVersion>) -> Vec<Past> {
             ended,
             ended_at,
             deleter,
-            is_fleeting: line.is_some_and(crate::is_fleeting),
         })
     });
     past.collect()
