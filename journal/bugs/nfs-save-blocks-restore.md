@@ -4,6 +4,5 @@ Status: tried and failed
 **Found by** an independent test of the connectors.
 **How it showed.** A workstation overwrites a drawing and closes it. `hawser restore` then says that somebody is writing to it, also after 100 s. So what a workstation has destroyed cannot be put back, by `--version` or by `--at`.
 **Cause.** Ganesha keeps a descriptor for writing long after its client's close, and any such descriptor refused a restore.
-**Fix.** Letting such a descriptor refuse nothing [spliced two versions](restore-splices-file-that-workstation-writes.md), and was undone. Now a file whose writes are all saved, and which only NFS servers have open, is replaced by a new one, as a running program's is.
-**Test.** `tests/defects/connectors/nfs-save-blocks-restore.sh`.
-**Cost.** A workstation that has synced the file and still has it open fares as if another site had replaced it.
+**Fix.** Letting such a descriptor refuse nothing [spliced two versions](restore-splices-file-that-workstation-writes.md). Replacing the file once all its writes were saved [went ahead under a workstation that still wrote](restore-goes-ahead-under-writing-workstation.md), against P83. Both were undone.
+**Test.** `tests/defects/connectors/nfs-save-blocks-restore.sh`, which is expected to fail.

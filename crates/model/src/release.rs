@@ -28,8 +28,6 @@ impl Level {
     pub const HEIRS_OF_FOLDERS: Self = Self(4);
     /// Adds the command by which the sync of a directory confirms deletes.
     pub const DIRECTORY_SYNCS: Self = Self(4);
-    /// Adds the claim of an NFS server on a file that it has written.
-    pub const NFS_CLAIMS: Self = Self(4);
     /// Adds [`crate::AttrChange::ModeOfList`].
     pub const MODES_OF_LISTS: Self = Self(3);
     /// Adds [`crate::AttrChange::ModeFrom`].

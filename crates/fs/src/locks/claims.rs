@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use hawser_model::{Level, NodeId};
+use hawser_model::NodeId;
 use hawser_site::{Family, Fence, Lock, Mode, Site, View};
 use hawser_tree::{At, Ino};
 use parking_lot::Mutex;
@@ -50,7 +50,7 @@ pub type AskForUses =
 pub enum Use {
     /// It is a program that runs.
     Run,
-    /// It is open for writing, but not by a file server.
+    /// It is open for writing, but not by Samba.
     Write,
     /// Samba has it open for reading, or for something other than its bytes.
     SambaRead,
@@ -58,18 +58,15 @@ pub enum Use {
     SambaWrite,
     /// Samba is deleting, renaming or replacing it, or replacing one of its streams.
     SambaRemove,
-    /// An NFS server has it open for writing, which it does for long after the workstation's close.
+    /// Not in use. It keeps its place in the format.
     NfsWrite,
 }
 
 impl Use {
-    pub(crate) fn of(access: Access, process: Option<Process>, level: Level) -> Option<Self> {
+    pub(crate) fn of(access: Access, process: Option<Process>) -> Option<Self> {
         match (access.write || access.truncate, process.is_some_and(Process::is_samba)) {
             _ if access.execute => Some(Self::Run),
             (true, true) => Some(Self::SambaWrite),
-            (true, false) if level >= Level::NFS_CLAIMS && process.is_some_and(Process::is_nfs_server) => {
-                Some(Self::NfsWrite)
-            }
             (true, false) => Some(Self::Write),
             (false, true) => Some(Self::SambaRead),
             (false, false) => None,
@@ -80,13 +77,9 @@ impl Use {
     /// another node's Samba each open counts as the usual kind, which lets others only read.
     fn is_kept_out_by(self, held: Self, on_another_node: bool) -> bool {
         match (self, held) {
-            (Self::Run, other) | (other, Self::Run) => other.writes(),
+            (Self::Run, Self::Write | Self::SambaWrite) | (Self::Write | Self::SambaWrite, Self::Run) => true,
             _ => on_another_node && self.is_sambas_change() && held.is_sambas(),
         }
-    }
-
-    fn writes(self) -> bool {
-        matches!(self, Self::Write | Self::SambaWrite | Self::NfsWrite)
     }
 
     fn is_sambas(self) -> bool {
@@ -227,17 +220,9 @@ impl FileSystem {
 
     /// The files that are open for writing on this node.
     pub fn open_for_writing(&self) -> Vec<Ino> {
-        let (table, writes) = (self.0.claims.table.lock(), |(held, _): &(Use, _)| held.writes());
+        let (table, writes) =
+            (self.0.claims.table.lock(), |(held, _): &(Use, _)| matches!(held, Use::Write | Use::SambaWrite));
         table.held.iter().filter(|(_, claims)| claims.values().any(writes)).map(|(file, _)| *file).collect()
-    }
-
-    /// Whether NFS servers have `file` open for writing, and no other program on any node has.
-    pub async fn is_open_only_for_nfs(&self, file: Ino) -> bool {
-        let mut uses = self.uses_of(file).await;
-        if let Some(ask) = self.0.ask_for_uses.get() {
-            uses.extend(ask(file).await.into_values().flatten());
-        }
-        uses.contains(&Use::NfsWrite) && uses.iter().all(|it| *it == Use::NfsWrite || !it.writes())
     }
 
     /// For a save that the node makes itself. `None` if the file is being run.

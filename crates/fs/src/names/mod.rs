@@ -124,7 +124,7 @@ impl FileSystem {
         access: Access,
     ) -> Result<Opened> {
         let (site, process) = (&self.0.site, self.0.threads.process_of(caller.thread));
-        let wanted = Use::of(access, process, hawser_tree::level(&site.view()));
+        let wanted = Use::of(access, process);
         if let Some(wanted) = wanted {
             self.announce_if_samba(wanted).await;
         }

@@ -55,7 +55,7 @@ impl FileSystem {
             self.admit_workstations(caller, ino, rights)?;
         }
         self.refuse_if_open_elsewhere(caller, &rows, ino, access).await?;
-        let claim = match Use::of(access, process, rows.tree().level()) {
+        let claim = match Use::of(access, process) {
             Some(wanted) => Some(self.claim(ino, wanted, Program::of(caller.uid, process)).await?),
             None => None,
         };

@@ -11,7 +11,7 @@ mod choice;
 mod steps;
 pub(crate) mod to_time;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use hawser_content::Purpose;
@@ -69,14 +69,6 @@ struct Restorer<'a> {
     report: RestoreReport,
     /// The directories that it or an interrupted one has made, with the times that they are to have once they are filled.
     dates: BTreeMap<Ino, Time>,
-}
-
-/// The files that are open for writing.
-struct Writers {
-    busy: HashSet<Ino>,
-    /// All is saved, and only an NFS server has them open. Nothing tells whether the workstation still does. So they are
-    /// replaced and never overwritten, and no later write can land among the restored bytes.
-    idle: HashSet<Ino>,
 }
 
 /// A shown directory that is to be filled.
@@ -211,21 +203,6 @@ impl Restorer<'_> {
         self.refill(targets.into_values().collect(), &line).await
     }
 
-    /// Only those `among` are told apart. Any other counts as busy.
-    async fn writers(&self, mut among: Vec<Ino>) -> Writers {
-        let (mut busy, mut idle) = (self.node.being_written().await, HashSet::new());
-        among.retain(|file| busy.contains(file));
-        if let Some(fs) = self.node.fs.get().filter(|_| !among.is_empty()) {
-            let unsaved = self.node.unsaved().await;
-            for file in among {
-                if !unsaved.contains(&file) && fs.is_open_only_for_nfs(file).await {
-                    idle.extend(busy.take(&file));
-                }
-            }
-        }
-        Writers { busy, idle }
-    }
-
     /// Saves an old version over the one shown.
     async fn replace(
         &mut self,
@@ -235,8 +212,7 @@ impl Restorer<'_> {
         let shown = spot.shown.as_ref().ok_or("it has just changed")?;
         let (at, is_open) = self.read(|view| (view.locate(shown.ino), view.is_being_written(shown.ino)));
         let at = at.filter(|_| !shown.body.is_directory()).ok_or("a directory has its name")?;
-        let writers = self.writers(vec![shown.ino]).await;
-        if is_open || writers.busy.contains(&shown.ino) {
+        if is_open || self.node.being_written().await.contains(&shown.ino) {
             return Err(WRITING.into());
         }
         let database = self.read(|view| view.database_of(&shown.place)).map(|(_, database)| database.ino);
@@ -258,7 +234,7 @@ impl Restorer<'_> {
             Some(fs) => Some(fs.claim_for_writing(shown.ino).await),
             None => None,
         };
-        let in_place = is_as_private && writers.idle.is_empty() && claim.as_ref().is_none_or(Option::is_some);
+        let in_place = is_as_private && claim.as_ref().is_none_or(Option::is_some);
         let mut is_altered = false;
         if let (Body::File(_), Body::File(content), true) = (&shown.body, &version.body, in_place) {
             let changes = self.changes_with_bytes(&shown.attrs, &attrs);

@@ -117,7 +117,7 @@ impl Restorer<'_> {
         step: Step,
         progress: &Progress,
         unsaved: &HashSet<Ino>,
-        is_in_use: bool,
+        is_running: bool,
     ) -> Result<Batch, String> {
         let mut batch = Batch::default();
         let subject = step.subject().map(|found| hold(view, found, unsaved, &mut batch)).transpose()?;
@@ -151,7 +151,7 @@ impl Restorer<'_> {
         if matches!(put.thing.body, Body::File(_)) && (put.moves || step.new_body().is_some()) {
             hold_database(view, &to, put.database.as_ref(), unsaved, &mut batch)?;
         }
-        let in_place = subject.as_ref().and_then(|item| self.calls_in_place(item, &put, is_in_use));
+        let in_place = subject.as_ref().and_then(|item| self.calls_in_place(item, &put, is_running));
         match (in_place, at) {
             (Some(calls), at) => {
                 let renaming = at.filter(|at| *at != to).map(|from| rename(view, from, to));
@@ -198,7 +198,7 @@ impl Restorer<'_> {
         &self,
         item: &Item,
         Put { thing, now, .. }: &Put,
-        is_in_use: bool,
+        is_running: bool,
     ) -> Option<Vec<Call>> {
         let (is_owner, mut calls) = (self.owns(&item.attrs), Vec::new());
         let nearest = self.caller.nearest_attrs(&thing.attrs, thing.body.is_directory(), &Attrs::default());
@@ -207,7 +207,7 @@ impl Restorer<'_> {
             if may_set { self.caller.settable(item.attrs.changes_to(&nearest)) } else { Vec::new() };
         if item.body != thing.body {
             // Whoever has the present file open could read the old bytes.
-            let is_safe = admits_no_more(&item.attrs, &thing.attrs) && !is_in_use;
+            let is_safe = admits_no_more(&item.attrs, &thing.attrs) && !is_running;
             let (Body::File(_), Body::File(content), true) = (&item.body, &thing.body, is_safe) else {
                 return None;
             };

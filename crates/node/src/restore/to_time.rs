@@ -226,8 +226,7 @@ impl Restorer<'_> {
     /// Tries the first few of `steps` as one, and says how many.
     async fn take(&mut self, steps: &[Step<'_>], progress: &mut Progress) -> (usize, Result<(), String>) {
         let (mut batch, mut pins, mut claims) = (Batch::default(), Vec::new(), Vec::new());
-        let subjects = Vec::from_iter(steps.iter().filter_map(|step| Some(step.subject()?.ino)));
-        let writers = self.writers(subjects).await;
+        let unsaved = self.node.being_written().await;
         for step in steps {
             let add = async {
                 // A program that runs from the file would go on in another's code.
@@ -235,10 +234,9 @@ impl Restorer<'_> {
                     (Some(fs), Some(file)) => Some(fs.claim_for_writing(file.ino).await),
                     _ => None,
                 };
-                let is_in_use = claim.as_ref().is_some_and(Option::is_none)
-                    || step.subject().is_some_and(|file| writers.idle.contains(&file.ino));
+                let is_running = claim.as_ref().is_some_and(Option::is_none);
                 claims.push(claim);
-                let part = self.read(|view| self.prepare(view, *step, progress, &writers.busy, is_in_use))?;
+                let part = self.read(|view| self.prepare(view, *step, progress, &unsaved, is_running))?;
                 pins.push(self.recall(step.new_body().unwrap_or(&Body::Directory)).await?);
                 Ok(batch.add(part))
             };
