@@ -2,7 +2,7 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (22)
+## Tried, and still open (23)
 
 - [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
@@ -19,6 +19,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that is paused shows an old version
 - [programs-directory-lock-holds-on-one-node](programs-directory-lock-holds-on-one-node.md): Two nodes can hold the lock on a directory that no shell has opened
 - [restored-site-repeats-renamed-file](restored-site-repeats-renamed-file.md): A restored site repeats a new file that has since been renamed
+- [retiring-drops-version-that-site-only-fetched](retiring-drops-version-that-site-only-fetched.md): Retiring an absent site dropped the last copy of an old version that another site had saved
 - [samba-never-answers-refused-flush](samba-never-answers-refused-flush.md): Samba never answers a flush that has failed
 - [save-under-other-spelling-undoes-move](save-under-other-spelling-undoes-move.md): A save under another spelling undoes another site's move
 - [second-git-gc-takes-vessels-own-commits](second-git-gc-takes-vessels-own-commits.md): After a second `git gc` ashore, a vessel's repository has no commits until the second pack has arrived
@@ -676,7 +677,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [retiring-deletes-renamed-file](retiring-deletes-renamed-file.md): Retiring a site deleted a file that it had edited and renamed over another
 - [retiring-drops-only-sound-copy](retiring-drops-only-sound-copy.md): Retiring a site drops the only sound copy of a file
 - [retiring-drops-only-sound-old-version](retiring-drops-only-sound-old-version.md): Retiring a site drops the only sound copy of a deleted file
-- [retiring-drops-version-that-site-only-fetched](retiring-drops-version-that-site-only-fetched.md): Retiring an absent site dropped the last copy of an old version that another site had saved
+- [retiring-is-refused-for-versions-site-never-had](retiring-is-refused-for-versions-site-never-had.md): An absent site could not be retired because of versions that it never had
 - [retiring-is-refused-with-nothing-to-lose](retiring-is-refused-with-nothing-to-lose.md): Retiring a lost site is refused although nothing would leave with it
 - [retiring-overlooks-object-lost-from-bucket](retiring-overlooks-object-lost-from-bucket.md): A site retired with the only copy of what the primary's bucket had lost
 - [retiring-reads-bucket-chunk-by-chunk](retiring-reads-bucket-chunk-by-chunk.md): A retirement read a bucket one chunk at a time

@@ -1,9 +1,8 @@
 # Retiring an absent site dropped the last copy of an old version that another site had saved
-Status: fixed
+Status: tried and failed
 
 **Found by** a reading of the admitted limits (K17).
 **How it showed.** A vessel alone had a deleted survey, whose author had lost its disks. `site retire` exited 0 while the vessel was away.
 **Cause.** The primary cannot know what an absent site holds, and counted only what that site had saved.
-**Fix.** A version that no site within reach has also counts if its author is connected, and so is known to lack it. One whose author is away too is taken to be there.
-**Test.** `tests/defects/members/retiring-drops-version-that-site-only-fetched.sh`.
-**Cost.** If the sites within reach have all given up or lost some version, retiring an absent site needs `--lose-history` even if it never had that version.
+**Fix.** Counting every version that its connected author lacks [refused all retirements of absent sites](retiring-is-refused-for-versions-site-never-had.md) once a disk had been tight, and was undone. A fix needs to know what the absent site can have fetched.
+**Test.** `tests/defects/members/retiring-drops-version-that-site-only-fetched.sh`, which is expected to fail.

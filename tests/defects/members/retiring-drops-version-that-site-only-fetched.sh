@@ -4,7 +4,7 @@
 # Needs: two faults
 # Story: A vessel fetches Oslo's survey, which is deleted before the primary has it. Oslo loses its disks. The vessel is retired while
 #   it is away, with the last copy. In the control Oslo keeps its disks.
-# Cause: `has_sole_history` counted only what the absent site had saved itself.
+# Cause: `has_sole_history` counts only what the absent site has saved itself.
 # shellcheck source=tests/defects/lib.sh
 . "$(dirname "$0")/../lib.sh"
 

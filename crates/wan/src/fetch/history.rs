@@ -157,12 +157,11 @@ impl Wan {
 
     /// Whether the last sound copy of a version may leave with `site`, which is away: no site within reach has one, and it is
     /// damaged here or is history that `site` saved. A primary also keeps what the sites that it retired had saved.
-    /// And `site` may have fetched a version that its author is now seen to lack.
     pub async fn has_sole_history(&self, site: SiteId) -> bool {
         let contact = self.contact().await.unwrap_or_default();
-        let mut others = [&contact.connected[..], &contact.on_demand].concat();
+        let mut others = [contact.connected, contact.on_demand].concat();
         others.retain(|other| *other != site);
-        let mut authors = [&[site, self.0.net.site()][..], &contact.connected].concat();
+        let mut authors = vec![site];
         if self.0.site.view().tree().has_authority(site) {
             authors.extend(self.0.site.view().tree().retired());
         }
