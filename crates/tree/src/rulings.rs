@@ -35,7 +35,13 @@ impl View<'_> {
     }
 
     /// The way down to `folder` from the last directory that is shown, with what stands for each on it.
-    fn stand_ins(&self, mut folder: ObjectId) -> Vec<(ObjectId, Option<Ino>)> {
+    /// A directory that has its place goes before an heir, which may only have been moved out of the way.
+    fn stand_ins(&self, folder: ObjectId) -> Vec<(ObjectId, Option<Ino>)> {
+        let by_place = self.way_down_to(folder, false);
+        if matches!(by_place.last(), Some((_, Some(_)))) { by_place } else { self.way_down_to(folder, true) }
+    }
+
+    fn way_down_to(&self, mut folder: ObjectId, by_heirs: bool) -> Vec<(ObjectId, Option<Ino>)> {
         let (mut deleted, mut passed) = (Vec::new(), BTreeSet::new());
         while passed.insert(folder) {
             if let Some(&shown) = self.inodes_of(folder).first() {
@@ -48,7 +54,8 @@ impl View<'_> {
                 return way;
             }
             let heir = self.object(folder).and_then(|it| it.trunk().heir.as_deref().copied());
-            folder = match (heir.filter(|it| !passed.contains(it)), self.places_of(folder).pop()) {
+            folder = match (heir.filter(|it| by_heirs && !passed.contains(it)), self.places_of(folder).pop())
+            {
                 (Some(heir), _) => heir,
                 (None, Some(place)) => {
                     deleted.push((folder, place.name));
