@@ -51,7 +51,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-sites-set-one-attribute](two-sites-set-one-attribute.md): Two sites set one attribute or stream, and one value is dropped
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (829)
+## Fixed (830)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -406,6 +406,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [moving-forgotten-copy-moves-the-drawing](moving-forgotten-copy-moves-the-drawing.md): If a restored site renames a conflict copy that the fleet has forgotten, the original moves
 - [msync-confirms-discarded-writes](msync-confirms-discarded-writes.md): `msync` succeeded for pages that had been thrown away
 - [name-forges-line-of-error](name-forges-line-of-error.md): A newline in a name forges a line of an error
+- [namesakes-chown-takes-restored-file-from-owner](namesakes-chown-takes-restored-file-from-owner.md): A restored file was taken from its owner because a namesake had been given away
 - [neighbours-sweep-shared-parts](neighbours-sweep-shared-parts.md): On a tight disk, a new gateway fetched a large file from its start
 - [new-databases-journal-empties-its-namesake](new-databases-journal-empties-its-namesake.md): A new database's journal emptied another site's of the same name
 - [new-disk-forgets-lost-lock](new-disk-forgets-lost-lock.md): After its node's disk was replaced, a program that had lost its lock could save

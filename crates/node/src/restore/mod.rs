@@ -275,20 +275,31 @@ impl Restorer<'_> {
     }
 
     /// Whether any of `files` has been given to another than `owner` since then. To replace it with one's own takes nothing from them.
+    /// Nor does a `chown` of a later file that never was theirs.
     fn was_given_away(&self, files: &BTreeSet<ObjectId>, owner: u32, since: Lamport) -> bool {
-        let is_other = |change: &AttrChange| matches!(change, AttrChange::Uid(uid) if *uid != owner);
-        let gives = |entry: &Entry| {
-            entry.ops.iter().filter(|op| files.contains(&op.seen.object)).any(|op| match &op.action {
-                Action::SetAttrs(changes) => changes.iter().any(is_other),
-                Action::SetAccess(access) => access.changes.iter().any(is_other),
-                Action::ReplaceAttrs(attrs) => ![owner, entry.uid].contains(&attrs.uid),
-                _ => false,
-            })
+        let new_owner = |changes: &[AttrChange]| {
+            changes.iter().rev().find_map(|it| if let AttrChange::Uid(uid) = it { Some(*uid) } else { None })
         };
+        let (mut made_for_others, mut theirs, mut given) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let (rows, now) = (self.node.site.view(), SystemTime::now().into());
-        block_in_place(|| {
-            rows.log().entries_after(Time(0), now).any(|(entry, _)| entry.lamport > since && gives(&entry))
-        })
+        let mut note = |entry: &Entry| {
+            for op in entry.ops.iter().filter(|op| entry.lamport > since && files.contains(&op.seen.object)) {
+                let (uid, if_other) = match &op.action {
+                    Action::Create { attrs, .. } => (Some(attrs.uid), &mut made_for_others),
+                    Action::SetAttrs(changes) => (new_owner(changes), &mut given),
+                    Action::SetAccess(access) => (new_owner(&access.changes), &mut given),
+                    Action::ReplaceAttrs(attrs) if attrs.uid == owner || attrs.uid != entry.uid => {
+                        (Some(attrs.uid), &mut given)
+                    }
+                    _ => continue,
+                };
+                let set = if uid == Some(owner) { &mut theirs } else { if_other };
+                set.extend(uid.map(|_| op.seen.object));
+            }
+        };
+        block_in_place(|| rows.log().entries_after(Time(0), now).for_each(|(entry, _)| note(&entry)));
+        given.iter().any(|file| theirs.contains(file) || !made_for_others.contains(file))
     }
 
     /// What changes in a file with `present` attributes when it is given the bytes of a version with `old` ones.
