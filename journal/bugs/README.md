@@ -28,7 +28,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (20)
+## Open, and not reached (24)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-goes-into-another-sites-database](copied-log-goes-into-another-sites-database.md): A log that is copied in goes into another site's database
@@ -36,18 +36,22 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [crash-undoes-synced-removals](crash-undoes-synced-removals.md): A crash undoes a synced delete if its successor was open already, or is durable in part
 - [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
 - [departed-samba-writers-records-go-to-a-copy](departed-samba-writers-records-go-to-a-copy.md): Two Windows programs' records leave their file when both lose their connections
+- [killed-programs-database-is-restored-without-commits](killed-programs-database-is-restored-without-commits.md): A database in WAL mode that is deleted just as its program is killed can lack commits when it is restored
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
 - [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
 - [mirror-from-old-disk-keeps-what-source-closed](mirror-from-old-disk-keeps-what-source-closed.md): If the node that runs `import --mirror` is put back from an old disk, later passes can leave open what the source has closed
+- [nfs-truncation-counts-as-roots](nfs-truncation-counts-as-roots.md): Emptying a file through NFS counts as root's doing, so `restore --by USER` undoes nothing and succeeds
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
 - [opened-database-lands-without-its-log](opened-database-lands-without-its-log.md): A database that is opened while its log is on its way lacks commits at other sites until it has crossed again
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
 - [pause-hides-new-file-until-saved](pause-hides-new-file-until-saved.md): After a pause, a file that was only created has no name until it is saved
+- [restore-to-a-time-leaves-out-renamed-open-log](restore-to-a-time-leaves-out-renamed-open-log.md): `restore --at` leaves out a new file that stayed open while it was renamed and deleted
 - [resumed-samba-rewrite-mixes-two-versions](resumed-samba-rewrite-mixes-two-versions.md): A rewrite that is resumed after a lost connection mixes two versions
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
+- [twice-saved-temporary-files-revive-old-deletes](twice-saved-temporary-files-revive-old-deletes.md): If a job keeps saving temporary files twice and removing them, `restore` of their folder also brings back older deletes
 - [two-sites-set-one-attribute](two-sites-set-one-attribute.md): Two sites set one attribute or stream, and one value is dropped
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
