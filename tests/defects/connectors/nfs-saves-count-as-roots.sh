@@ -10,6 +10,7 @@
 sites bergen
 B=$(mnt bergen-1)
 serve_nfs /ships
+ganesha=$!
 must install -d -m 777 "$B/hulls"
 must save "$B/hulls/hull.dwg" drawing
 must chmod 666 "$B/hulls/hull.dwg"
@@ -19,7 +20,10 @@ sleep 1.1; before=$(date -u '+%F %T UTC'); sleep 1.1
 if control; then must as 7001 sh -c "echo encrypted >'$B/hulls/hull.dwg'"; else must by 7001 "nfs.save('/hulls/hull.dwg', 'encrypted', 0)"; fi
 settle
 said=$(on bergen-1 log "$B/hulls" 2>&1 | grep saved)
-on bergen-1 restore "$B/hulls" --at "$before" --by 7001 --yes >/dev/null 2>&1
+# Its descriptor would refuse the restore: see nfs-save-blocks-restore.
+must kill -9 "$ganesha"
+must within 30 have_ended "$ganesha"
+within 30 on bergen-1 restore "$B/hulls" --at "$before" --by 7001 --yes >/dev/null 2>&1
 status=$?
 [[ $said == *" root at "* ]] && shows "the log says '$said'. The restore exits with $status, and the drawing reads '$(cat "$B/hulls/hull.dwg")'"
 grep -q drawing "$B/hulls/hull.dwg" || shows "the restore exits with $status, and has not undone the save"
