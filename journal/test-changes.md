@@ -477,7 +477,7 @@ That happened in four tries of four, and all three nodes ended with the new vers
 
 **Refused by a reader who had not written it: the excuse is too wide.** It took a third site's delete of any branch, however old. Now the delete must cover the version that was shown.
 But it should also excuse only a site that never had the fork, and it still goes by the log's keepers, as the product does. So it passes `renamed-copy-leaves-name-missing`.
-Since the fix of that bug, the simulator notes which versions a site had when it made each entry, and excuses none that had the one which is awaited.
+That part is not mended. A stricter check, which a review accepted, went with the fix of that bug when it was undone.
 
 ## After e6ecd185
 

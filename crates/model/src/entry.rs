@@ -156,7 +156,6 @@ impl Entry {
             | Action::Backdate { .. }
             | Action::Heir(_)
             | Action::CopiedBack
-            | Action::Holds
             | Action::OnFork(_)
             | Action::NoteLoss { .. }
             | Action::Stored

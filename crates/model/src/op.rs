@@ -160,8 +160,6 @@ pub enum Action {
     },
     /// The directory has been deleted, and this one, which took its place, stands for it wherever it is moved.
     Heir(ObjectId),
-    /// The author's site has the version's bytes, which the primary may lack, and is moving or deleting another side of its conflict.
-    Holds,
     /// The author saw the version on the fork that began with this one. Should the version be forgotten, the next operation
     /// is for that fork, or for nothing.
     OnFork(VersionId),

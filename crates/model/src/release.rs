@@ -32,7 +32,7 @@ impl Level {
     pub const MODES_OF_LISTS: Self = Self(3);
     /// Adds [`crate::AttrChange::ModeFrom`].
     pub const MERGED_MODES: Self = Self(4);
-    /// Adds [`crate::Action::Holds`] and [`crate::Action::OnFork`].
+    /// Adds [`crate::Action::OnFork`].
     pub const WORD_ON_FORKS: Self = Self(4);
 }
 

@@ -325,13 +325,6 @@ pub fn apply(
             Ok(Outcome::Applied)
         }
         Action::OnFork(_) => Ok(Outcome::Applied),
-        Action::Holds => {
-            let site = context.arrival.by.site;
-            if branch.head.id == seen.version.id && !branch.holders.contains(&site) {
-                branch.holders.push(site);
-            }
-            Ok(Outcome::Applied)
-        }
         Action::Lack { has } => {
             if branch.head.id == seen.version.id && !branch.head.stored {
                 let site = context.arrival.by.site;

@@ -70,9 +70,6 @@ pub struct Branch {
     /// The most that has been said of the absence of the head's bytes, since the primary last had them.
     #[serde(with = "Added::<6203>")]
     pub absence: Option<Absence>,
-    /// The sites that have said that they have the head's bytes, by [`hawser_model::Action::Holds`].
-    #[serde(with = "Added::<8842>")]
-    pub holders: Vec<SiteId>,
     /// See [`hawser_model::Action::Heir`].
     #[serde(with = "Added::<7461>")]
     pub heir: Option<Box<ObjectId>>,
@@ -397,7 +394,6 @@ impl Branch {
             notes,
             doubts: Vec::new(),
             absence: None,
-            holders: Vec::new(),
             heir: None,
         }
     }

@@ -35,7 +35,6 @@ pub(crate) fn advance(branch: &mut Branch, new: Version, context: &Context) -> O
     branch.fallback = old.or(branch.fallback).filter(|_| !new.stored);
     // The old version stays dismissed, so the deleter sees nothing until the new bytes arrive.
     branch.doubts.clear();
-    branch.holders.clear();
     (branch.head, branch.absence) = (new, None);
     // An author who knew of the move goes on to say so.
     branch.trail.iter_mut().for_each(|trail| trail.has_strayed = true);

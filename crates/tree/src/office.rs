@@ -158,7 +158,7 @@ impl View<'_> {
 
     /// Whether the bytes of this very version are known to be here.
     pub fn holds_bytes_of(&self, seen: Seen) -> bool {
-        self.decoded(seen.object).landed.iter().any(|it| it.version == seen.version && !it.is_disowned)
+        self.record(seen.object).landed.iter().any(|it| it.version == seen.version && !it.is_disowned)
     }
 
     /// For a primary: of the next `limit` objects that are incoming, the operations that take back an

@@ -233,9 +233,8 @@ impl Record {
     /// That does not wait for them: perhaps only their author has the bytes, and it may be away for weeks.
     pub fn has_left_regardless(&self, face: &Face) -> bool {
         let Some((site, left_at)) = self.departure(face) else { return false };
-        let may_have_had = |Branch { head, fork, arrival, keepers, holders, .. }: &Branch| {
+        let may_have_had = |Branch { head, fork, arrival, keepers, .. }: &Branch| {
             head.stored
-                || holders.contains(&site)
                 || head.by.site == site
                 || fork.is_some_and(|(first, _)| first.origin.site == site)
                 || arrival.by.site == site && arrival.lamport >= head.lamport.min(left_at)

@@ -1,49 +1,16 @@
 //! A name does not vanish only because bytes are late.
 
-use std::collections::{HashMap, HashSet};
-
-use hawser_model::{Action, Entry, EntryId, Lamport, ObjectId, Seen, SiteId};
+use hawser_model::ObjectId;
 use hawser_rules::Position;
 use hawser_tree::{View, Want};
 
-use super::logs::Held;
 use super::{Checked, Promise::LateBytes, ensure};
 use crate::shown::{Node, Tree};
-
-/// The versions whose bytes a site had when it made an entry, of the files that the entry moves or deletes.
-#[derive(Default)]
-pub struct Had(HashMap<(SiteId, Lamport, Seen), Vec<EntryId>>);
-
-impl Had {
-    /// For an `entry` that has just been made at a site which has the versions `here`.
-    pub fn note(&mut self, entry: &Entry, here: &HashSet<Seen>) {
-        let is_deed = |it: &Action| {
-            matches!(it, Action::Move { .. } | Action::Guard { .. } | Action::Delete { .. } | Action::Absorb)
-        };
-        let named = here
-            .iter()
-            .filter(|seen| entry.ops.iter().any(|op| op.seen.object == seen.object && is_deed(&op.action)));
-        named.for_each(|seen| {
-            self.0.entry((entry.id.origin.site, entry.lamport, *seen)).or_default().push(entry.id)
-        });
-    }
-
-    /// A restored site may use a timestamp again, so only the entries that are `held` count.
-    pub fn contains(&self, held: &Held, deed: (SiteId, Lamport, Seen)) -> bool {
-        self.0.get(&deed).is_some_and(|entries| entries.iter().any(|id| held.contains(*id)))
-    }
-}
 
 /// Checks a command that was not a call: a file that has left its name, when a version of the same
 /// file is on its way to that name, has left too early. A conflict name is not its file's own, and may go.
 /// The command counts as two for objects that it has shown `in_turns`.
-pub fn names_stay(
-    before: &Tree,
-    after: &Tree,
-    view: &View,
-    in_turns: &[ObjectId],
-    had: (&Had, &Held),
-) -> Checked {
+pub fn names_stay(before: &Tree, after: &Tree, view: &View, in_turns: &[ObjectId]) -> Checked {
     for node in before.nodes().filter(|node| !node.item.is_copy && !in_turns.contains(&node.item.seen.object))
     {
         let Some(at) = node.at.as_ref().filter(|at| after.holder(at).is_none()) else { continue };
@@ -55,7 +22,7 @@ pub fn names_stay(
         let mut wants = view.wants_of(node.item.seen.object).into_iter();
         let awaited = wants.any(|want| {
             (want.place.parent, &want.place.name) == (node.item.place.parent, &at.name)
-                && !is_third_sites_doing(view, node, &want, had)
+                && !is_third_sites_doing(view, node, &want)
         });
         // Somebody who deletes a file need not wait for an edit that revives it.
         let forked = view.object(node.item.seen.object).is_some_and(|object| object.has_forked());
@@ -69,9 +36,9 @@ pub fn names_stay(
     Ok(())
 }
 
-/// Whether a file has been deleted or renamed by a site that neither saved, had nor kept `want`, whose bytes the primary lacks.
+/// Whether a file has been deleted or renamed by a site that neither saved nor kept `want`, whose bytes the primary lacks.
 /// To wait for those would hide one site's work for as long as another is away.
-fn is_third_sites_doing(view: &View, file: &Node, want: &Want, (had, held): (&Had, &Held)) -> bool {
+fn is_third_sites_doing(view: &View, file: &Node, want: &Want) -> bool {
     let Some((own, fork)) = view.branch_of(file.item.seen).zip(view.branch_of(want.seen)) else {
         return false;
     };
@@ -86,8 +53,6 @@ fn is_third_sites_doing(view: &View, file: &Node, want: &Want, (had, held): (&Ha
     let mut deeds = deletes.chain(is_renamed.then_some((own.arrival.by.site, own.arrival.lamport)));
     !want.stored
         && deeds.any(|(site, at)| {
-            site != want.author
-                && !had.contains(held, (site, at, want.seen))
-                && fork.keepers.iter().all(|it| it.site != site || it.at < at)
+            site != want.author && fork.keepers.iter().all(|it| it.site != site || it.at < at)
         })
 }

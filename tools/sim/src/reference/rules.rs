@@ -61,7 +61,6 @@ rules! {
     Dropped => "rule: dropped",
     Missing => "rule: a new primary lacks what was stored",
     Lack => "rule: a site lacks a lost save",
-    Holds => "rule: a site has the other side of a conflict",
     OnFork => "rule: a change names its fork",
     Absent => "rule: a version is missing",
     Found => "rule: a missing version is stored after all",
@@ -235,7 +234,6 @@ impl Reference {
             Action::Heir(_) => Rule::Create,
             Action::Forget => self.forget(*seen),
             Action::Lack { .. } => Rule::Lack,
-            Action::Holds => Rule::Holds,
             Action::OnFork(_) => Rule::OnFork,
             Action::Abandon => {
                 self.lines[index]

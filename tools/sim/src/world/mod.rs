@@ -20,7 +20,6 @@ use hawser_tree::storage::MemoryRows;
 use hawser_tree::{LEAST_REFILL_MS, Stopwatch, View};
 
 use crate::check::gone::Gone;
-use crate::check::late::Had;
 use crate::check::logs::Archive;
 use crate::check::private::Privacy;
 use crate::check::replica::{Digests, indexes_agree};
@@ -50,7 +49,6 @@ pub struct World {
     ledger: Ledger,
     overwrites: Overwrites,
     gone: Gone,
-    had: Had,
     privacy: Privacy,
     digests: Digests,
     /// By the timestamp of a nomination, the versions that were committed then.
@@ -78,7 +76,6 @@ impl World {
             ledger: Ledger::default(),
             overwrites: Overwrites::default(),
             gone: Gone::default(),
-            had: Had::default(),
             privacy: Privacy::default(),
             digests: Digests::default(),
             bequests: BTreeMap::new(),

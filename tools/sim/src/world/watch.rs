@@ -256,13 +256,7 @@ impl World {
                 self.view(index).totals().frozen > 0,
                 "shown: a file as it was, until it is unlocked",
             );
-            late::names_stay(
-                &before,
-                self.shown(index),
-                &self.view(index),
-                &in_turns,
-                (&self.had, &self.sites[index].disk.held),
-            )?;
+            late::names_stay(&before, self.shown(index), &self.view(index), &in_turns)?;
         }
         self.check_bytes(index)?;
         self.ledger.check_own_saves(index, self.shown(index))?;
@@ -378,7 +372,6 @@ impl World {
             let made_here = entry.id.origin == view.origin();
             if made_here {
                 disk.holds.check(entry)?;
-                self.had.note(entry, &disk.here);
             }
             // A site may land by itself a version whose bytes it has. That it has them is checked apart.
             let is_here = |(seen, body): &(Seen, &Body)| {
