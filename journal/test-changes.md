@@ -568,3 +568,6 @@ Each by a tester of that fix.
 | 097151f5 | As strict. A unit test's input has another type, and its assertions are unchanged |
 | c8249b62 | Accepted. The reversed assertion encoded the bug, and the extended script covers what it guarded |
 | 367e1a1d, c7107a96 | They only add checks and seeds |
+| eb856b9f | Accepted: both checks only narrow their excuses. Its part on `LateBytes` was undone with the fix that it needed |
+| 957cd7de | Accepted as a split, and **by itself less strict**. That a restore works while Ganesha runs is left to `nfs-save-blocks-restore`, a known failure. Take the kill out when that is fixed. As the review asked, the restore is now repeated only while it names a writer |
+| 06717869, 0c4e6fa3, and the undoing of 55b0efd5 and f59b8fc9 | **No verdict.** They remove or reopen the tests of the fixes that they undo. None of those had to hold at 2057609f |

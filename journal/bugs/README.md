@@ -57,7 +57,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-sites-set-one-attribute](two-sites-set-one-attribute.md): Two sites set one attribute or stream, and one value is dropped
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (831)
+## Fixed (832)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -229,6 +229,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [failed-disk-passes-for-healthy](failed-disk-passes-for-healthy.md): A lone node whose disk has failed passes `/health` and `/ready`
 - [failed-flush-test-races-with-the-flush](failed-flush-test-races-with-the-flush.md): The test of commits after a failed flush raced with that flush for the last free blocks
 - [failed-index-rebuild-deletes-all-packs](failed-index-rebuild-deletes-all-packs.md): A rebuild of the content index that failed made the node delete all its packs
+- [failed-join-prints-escaped-newlines](failed-join-prints-escaped-newlines.md): A failed join's message was garbled
 - [failed-journal-sync-is-forgotten](failed-journal-sync-is-forgotten.md): A failed sync of the metadata's journal was forgotten at the next start
 - [far-reader-strands-a-databases-log](far-reader-strands-a-databases-log.md): A reader at another site kept a dead program's commits from ever leaving
 - [fchmod-on-old-handle-is-dropped](fchmod-on-old-handle-is-dropped.md): `fchmod` on a file that another site had replaced was dropped

@@ -125,7 +125,7 @@ pub enum Error {
     Token(#[from] hawser_trust::TokenError),
     /// No node named in the token gave an answer.
     #[error(
-        "cannot reach the site that issued the token:\n{0}\nhint: check that it is serving, and that its port is open from here"
+        "cannot reach the site that issued the token: {0}\nhint: check that it is serving, and that its port is open from here"
     )]
     InviterUnreachable(String),
     /// Nothing answers on the control socket.

@@ -230,8 +230,8 @@ fn open_seed(dir: &Path) -> Result<Seed, Error> {
 async fn apply(application: &Application, names: &Names) -> Result<Grant, Error> {
     let reply = hawser_net::ask_any_to_join(&application.token, names, &codec::encode(application)).await;
     let reply = reply.map_err(|failures| {
-        let lines = failures.iter().map(|(address, error)| format!("  {address}: {error}"));
-        Error::InviterUnreachable(Vec::from_iter(lines).join("\n"))
+        let lines = failures.iter().map(|(address, error)| format!("{address}: {error}"));
+        Error::InviterUnreachable(Vec::from_iter(lines).join("; "))
     })?;
     let unreadable = |error| Err(format!("the inviting site's reply cannot be read: {error}"));
     codec::decode(&reply).unwrap_or_else(unreadable).map_err(Error::Refused)

@@ -23,8 +23,9 @@ said=$(on bergen-1 log "$B/hulls" 2>&1 | grep saved)
 # Its descriptor would refuse the restore: see nfs-save-blocks-restore.
 must kill -9 "$ganesha"
 must within 30 have_ended "$ganesha"
-within 30 on bergen-1 restore "$B/hulls" --at "$before" --by 7001 --yes >/dev/null 2>&1
-status=$?
+is_not_held_up() { on bergen-1 restore "$B/hulls" --at "$before" --by 7001 --yes >"$T/said" 2>&1; echo $? >"$T/status"; ! grep -q 'is writing to it' "$T/said"; }
+within 30 is_not_held_up
+status=$(cat "$T/status")
 [[ $said == *" root at "* ]] && shows "the log says '$said'. The restore exits with $status, and the drawing reads '$(cat "$B/hulls/hull.dwg")'"
 grep -q drawing "$B/hulls/hull.dwg" || shows "the restore exits with $status, and has not undone the save"
 holds
