@@ -324,4 +324,5 @@ One database in Sq was corrupted after a stop (`evidence/db4.jsonl`). It fits a 
 - After SQLite's writers were killed, another site had `-mj…` files and three journals. Whether those were hot was not checked.
 - If all three nodes of a site restart and one lacks its port, the site waits for it.
 - By reading: `regrant.rs` finds `keeps_list` before it drops the change of the list, so a mask may become the group's rights. A name with `\nhint: ` in it may still forge a hint.
-- No tester has run the merging of modes, newlines in errors, or the mendings of the regressions that testers found.
+- Most mendings of the regressions that testers found were only read by another tester, and the last four not even that.
+- `OnFork` with forgotten versions has only its own tests. By reading, `write_draft` can part it from its operation at `MAX_ENTRY_BYTES`.

@@ -57,7 +57,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-sites-set-one-attribute](two-sites-set-one-attribute.md): Two sites set one attribute or stream, and one value is dropped
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (832)
+## Fixed (834)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -337,6 +337,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [late-move-takes-anothers-file](late-move-takes-anothers-file.md): A late move took another user's file out of a sticky directory
 - [late-release-hides-own-save](late-release-hides-own-save.md): A program was taken not to have seen its own save, if the release came late
 - [late-rename-sends-no-delta](late-rename-sends-no-delta.md): A save whose rename came late was not sent as a delta
+- [later-chmod-leaves-file-writable-for-all](later-chmod-leaves-file-writable-for-all.md): A later `chmod 400` left a file writable for all
 - [leader-with-failed-flush-keeps-lead](leader-with-failed-flush-keeps-lead.md): A leader that could store no more bytes kept the lead, so no file came in
 - [leader-with-hung-disk](leader-with-hung-disk.md): A leader whose disk hung kept the lead
 - [leader-with-hung-pack](leader-with-hung-pack.md): A leader whose syncs of file bytes hung kept the lead
@@ -388,6 +389,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [merged-file-regains-removed-attribute](merged-file-regains-removed-attribute.md): An extended attribute that was removed from a merged file came back
 - [merged-files-fsync-stays-at-home](merged-files-fsync-stays-at-home.md): Two programs' holds on a merged file are taken for one
 - [merged-log-loses-a-side](merged-log-loses-a-side.md): Merging a log's sides with `cat` lost one of them
+- [merged-modes-make-anothers-bytes-set-user-id](merged-modes-make-anothers-bytes-set-user-id.md): Merged modes made a colleague's bytes set-user-id
 - [merged-version-passes-for-own](merged-version-passes-for-own.md): A stale editor replaced a version that two sites had chosen
 - [merging-drops-administrators-attributes](merging-drops-administrators-attributes.md): Merging dropped one side's `trusted.` and `security.` attributes
 - [merging-drops-attributes](merging-drops-attributes.md): Merging equal files or directories dropped one side's extended attributes

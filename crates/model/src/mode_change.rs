@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ACCESS_ACL, AttrChange, Attrs, Level};
 
+const SET_USER_ID: u16 = 0o4000;
+const OWNER: u16 = 0o700;
 const GROUP: u16 = 0o070;
 const OTHERS: u16 = 0o007;
 
@@ -31,13 +33,15 @@ impl ModeChange {
         }
         let (taken, given) = (seen & !meant, meant & !seen);
         // `chmod 600` means to leave them nothing, whatever they have been given meanwhile.
-        let narrowed = match (taken & GROUP, taken & OTHERS) {
+        let narrowed = match (taken & (OWNER | GROUP), taken & OTHERS) {
             (0, 0) => 0,
             (0, _) => OTHERS,
             _ => GROUP | OTHERS,
         };
         let idle_mask = if keeps_list && !attrs.has_list() { GROUP } else { 0 };
-        attrs.mode & !taken & (meant | !narrowed) | given & !idle_mask
+        // Whoever lets others write does not mean their bytes to run as the owner.
+        let unmeant = if given & 0o022 == 0 { narrowed } else { narrowed | SET_USER_ID };
+        attrs.mode & !taken & (meant | !unmeant) | given & !idle_mask
     }
 }
 
