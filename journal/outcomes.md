@@ -6,10 +6,10 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 
 | Outcome | K | W | N | Means |
 |---|---|---|---|---|
-| Fixed | 16 | 1 | 8 | The journal or the changelog says so. Its test exists, and is not in `known-failures` |
+| Fixed | 26 | 1 | 10 | The journal or the changelog says so. Its test exists, and is not in `known-failures` |
 | Does not show | 3 | 0 | 2 | It was looked for and not seen, which is no proof. The K rows are from [one short test](../tests/defects/suspected/README.md) |
 | No fix possible | 2 | 0 | 0 | The argument was checked, and covers the whole row |
-| Open | 101 | 22 | 16 | Some or all of it has no fix in the repository. Few of those without a script were tried again |
+| Open | 90 | 22 | 14 | Some or all of it has no fix in the repository. Few of those without a script were tried again |
 | Not reached | 33 | 1 | 1 | A suspicion or an untraced failure, with no record of a later try |
 
 ## The outcomes

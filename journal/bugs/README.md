@@ -29,7 +29,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (25)
+## Open, and not reached (28)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-goes-into-another-sites-database](copied-log-goes-into-another-sites-database.md): A log that is copied in goes into another site's database
@@ -41,11 +41,14 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
 - [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
 - [mirror-from-old-disk-keeps-what-source-closed](mirror-from-old-disk-keeps-what-source-closed.md): If the node that runs `import --mirror` is put back from an old disk, later passes can leave open what the source has closed
+- [nfs-listing-of-busy-folder-fails](nfs-listing-of-busy-folder-fails.md): Through NFS, listing a folder failed if a file in it was deleted meanwhile
+- [nfs-listing-skips-and-repeats-names](nfs-listing-skips-and-repeats-names.md): Through NFS, the listing of a busy folder left names out and repeated others
 - [nfs-truncation-counts-as-roots](nfs-truncation-counts-as-roots.md): Emptying a file through NFS counts as root's doing, so `restore --by USER` undoes nothing and succeeds
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
 - [opened-database-lands-without-its-log](opened-database-lands-without-its-log.md): A database that is opened while its log is on its way lacks commits at other sites until it has crossed again
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
 - [pause-hides-new-file-until-saved](pause-hides-new-file-until-saved.md): After a pause, a file that was only created has no name until it is saved
+- [private-work-is-not-moved-out](private-work-is-not-moved-out.md): `restore --at` can move a folder out of a private one, with a new file in it that is still open
 - [restore-to-a-time-leaves-out-renamed-open-log](restore-to-a-time-leaves-out-renamed-open-log.md): `restore --at` leaves out a new file that stayed open while it was renamed and deleted
 - [resumed-samba-rewrite-mixes-two-versions](resumed-samba-rewrite-mixes-two-versions.md): A rewrite that is resumed after a lost connection mixes two versions
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
@@ -57,7 +60,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-sites-set-one-attribute](two-sites-set-one-attribute.md): Two sites set one attribute or stream, and one value is dropped
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (834)
+## Fixed (832)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -428,8 +431,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [next-editor-replaces-edit-in-backup](next-editor-replaces-edit-in-backup.md): Another site's edit follows a slow editor's backup, and the next editor replaces it there
 - [next-rewrite-undoes-save-whose-duplicate-is-open](next-rewrite-undoes-save-whose-duplicate-is-open.md): A rewrite that was broken off undid the save before it, if a duplicate of that one's descriptor was still open
 - [nfs-listing-moves-working-directory-back](nfs-listing-moves-working-directory-back.md): A listing through NFS made `getcwd` fail in a directory that had just moved
-- [nfs-listing-of-busy-folder-fails](nfs-listing-of-busy-folder-fails.md): Through NFS, listing a folder failed if a file in it was deleted meanwhile
-- [nfs-listing-skips-and-repeats-names](nfs-listing-skips-and-repeats-names.md): Through NFS, the listing of a busy folder left names out and repeated others
 - [nfs-readers-commit-publishes-half-a-rewrite](nfs-readers-commit-publishes-half-a-rewrite.md): Through NFS, a reader's sync sent half of another user's rewrite to other sites
 - [nfs-saves-count-as-roots](nfs-saves-count-as-roots.md): Saves through NFS count as root's, so `restore --by USER` undoes nothing and succeeds
 - [node-behind-claims-no-majority](node-behind-claims-no-majority.md): A node that was behind claimed to have no majority

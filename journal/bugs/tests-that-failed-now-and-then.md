@@ -172,3 +172,13 @@ A whole run at 16dee58c met a load of 300 to 650, and was stopped in the fleet t
 
 In the next whole run, the simulator's seed 1754 passed its limit of 120 s. Looking for deleted files decoded a record once for each pair of its forks, and the simulator has done so at every step since dfa62a6f.
 The record is now read once for each fork. Alone, the seed took 55 s before, and 11 s after.
+
+## Since 2057609f
+
+| Whole run | Result |
+|---|---|
+| a5242c37 | `silent-name-server-stops-site` could not be tried, by a regression that is mended |
+| e64ff6b5 | All 2,505 passed |
+| cc4b0f14, on a quiet machine | Three failed, and are now known failures: [a race in a restore](private-work-is-not-moved-out.md), and [two listings through NFS](nfs-listing-of-busy-folder-fails.md) |
+
+The short seeds and the fleet tests passed in all three. The new stories were played about three to nine times each, and not twenty.

@@ -25,6 +25,6 @@ must within 30 test -e "$B/hulls/begun"
 must by 7001 "
 for _ in range(15):
     try: nfs.call('opendir', '/hulls', ctypes.byref(ctypes.c_void_p()))
-    except FileNotFoundError: print('failed')"
-failed=$(grep -c failed "$T/must.out") && shows "$failed of 15 listings say that there is no such folder"
+    except OSError as error: print('failed:', error)"
+failed=$(grep -c failed "$T/must.out") && shows "$failed of 15 listings $(head -n 1 "$T/must.out")"
 holds

@@ -27,7 +27,8 @@ must by 7001 "
 LIBRARY.nfs_readdir.restype = ctypes.POINTER(ctypes.c_char_p * 2)
 for path in ['/hulls', '/decks'] * 5:
     folder, names = ctypes.c_void_p(), []
-    nfs.call('opendir', path, ctypes.byref(folder))
+    try: nfs.call('opendir', path, ctypes.byref(folder))
+    except OSError as error: print('a listing lacks everything:', error); continue
     while entry := LIBRARY.nfs_readdir(nfs.context, folder): names.append(entry.contents[1])
     names = [name for name in names if name.startswith(b'frame')]
     if len(names) != 600 or len(set(names)) != 600: print('a listing lacks', 600 - len(set(names)), 'drawings and repeats', len(names) - len(set(names)))"
