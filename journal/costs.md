@@ -120,3 +120,15 @@ Medians of three alternate runs of `hawser-bench --seed 1 catch-up --size quick`
 | Quick catch-up | 30.3 s | 30.6 s |
 | A save on the leader, median and 99th percentile | 6.0 and 9.4 ms | 6.2 and 10.4 ms |
 | On a follower | 6.6 and 9.1 ms | 6.8 and 9.3 ms |
+
+## From 46573afe to 1f13c140
+
+`hawser-bench --seed 1 catch-up` and `local save --files 500`, alternately. Time ran out after two rounds of three, so this settles nothing.
+
+| | 46573afe | 1f13c140 |
+|---|---|---|
+| Standard catch-up, with every file right | 167.4 and 169.7 s | 167.9 s |
+| A save on the leader, median | 6.0 and 22.2 ms | 6.8 ms |
+
+The later commit's second run **timed out** after 900 s, and left no output. It had waited 3,507 s for processors, where the others waited 36 to 133, but a hang is not ruled out.
+The disk was slow during the earlier commit's second run.
