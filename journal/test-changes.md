@@ -572,3 +572,5 @@ Each by a tester of that fix.
 | 957cd7de | Accepted as a split, and **by itself less strict**. That a restore works while Ganesha runs is left to `nfs-save-blocks-restore`, a known failure. Take the kill out when that is fixed. As the review asked, the restore is now repeated only while it names a writer |
 | 06717869, 0c4e6fa3, and the undoing of 55b0efd5 and f59b8fc9 | **No verdict.** They remove or reopen the tests of the fixes that they undo. None of those had to hold at 2057609f |
 | `private-work-is-not-moved-out`, `nfs-listing-of-busy-folder-fails`, `nfs-listing-skips-and-repeats-names` | **Weaker, and no verdict.** Each failed one whole run, and is now a known failure, so it guards nothing. The last two count a failed listing as their bug, where they could not be tried before |
+| 2f2c1080, 23ace85b, e35873a2, 879e4c2f | **No verdict.** They teach the simulator's reference and checks new operations |
+| f5231b95, c20e81c8 | **No verdict** on their edits to two stories. The second follows a review's advice |
