@@ -23,7 +23,7 @@ use crate::open::reach::Reach;
 use crate::open::stage::Stage;
 use crate::open::table::{Cached, OpenFiles};
 use crate::open::truncation::Truncated;
-use crate::sqlite::Index;
+use crate::sqlite::{Index, LastCommits};
 use crate::{Errno, HandleId, Metadata};
 
 /// If a release has not begun this long after a close, another descriptor is still open.
@@ -51,6 +51,8 @@ pub(crate) struct OpenFile {
     pub is_database: AtomicBool,
     /// Since when this node has left its index to another, though that was free.
     pub giving_way: parking_lot::Mutex<Option<Instant>>,
+    /// If it is a database whose log was about to be removed.
+    pub last_commits: parking_lot::Mutex<Option<LastCommits>>,
     pub is_autosaving: AtomicBool,
     /// Its last write could not learn how far the site has come.
     pub is_out_of_touch: AtomicBool,
@@ -225,6 +227,7 @@ impl OpenFile {
             page_reads: Default::default(),
             is_database: false.into(),
             giving_way: Default::default(),
+            last_commits: Default::default(),
             is_autosaving: false.into(),
             is_out_of_touch: false.into(),
             half_appended: None.into(),

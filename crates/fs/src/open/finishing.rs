@@ -86,6 +86,7 @@ impl FileSystem {
         }
         drop(state);
         if are_all {
+            self.keep_commits_of_removed_log(file, &turn).await;
             return self.call_whole(file, &turn).await;
         }
         for handle in finished {

@@ -479,6 +479,7 @@ impl FileSystem {
 
     /// Takes a released handle out of the file's affairs.
     pub(crate) async fn let_go(&self, handle: &Handle, turn: &Turn<'_>) {
+        self.keep_commits_of_removed_log(&handle.file, turn).await;
         let is_shared_half = self.take_over_broken_rewrite(handle, turn).await;
         let (site, mut state) = (&self.0.site, handle.file.state.lock().await);
         let was_refused =

@@ -29,6 +29,7 @@ use hawser_tree::{Companion, Ino, Item};
 pub(crate) use self::backoff::Backoff;
 pub(crate) use self::closing::clear_up_after_dead_nodes;
 pub(crate) use self::index::{Index, IndexMemory};
+pub(crate) use self::removal::LastCommits;
 use crate::error::Cause;
 use crate::locks::lost::lock_is_lost;
 use crate::open::file::{OpenFile, State};
@@ -162,7 +163,7 @@ impl FileSystem {
             return;
         };
         let began = Instant::now();
-        let shared = self.try_to_share_commits(&database, wal).await;
+        let shared = self.try_to_share_commits(&database, wal, false).await;
         if let Err(error) = shared {
             tracing::warn!(ino = database.ino.0, "a database's latest commits wait for other sites: {error}");
         }
@@ -177,10 +178,10 @@ impl FileSystem {
         let beside = self.open_companion(file.ino, Companion::Wal);
         let wal = beside.as_deref().unwrap_or(file);
         let Some(database) = self.database_using(wal).await else { return Ok(()) };
-        self.try_to_share_commits(&database, wal).await
+        self.try_to_share_commits(&database, wal, false).await
     }
 
-    async fn try_to_share_commits(&self, database: &OpenFile, wal: &OpenFile) -> Result<()> {
+    async fn try_to_share_commits(&self, database: &OpenFile, wal: &OpenFile, are_last: bool) -> Result<()> {
         let site = &self.0.site;
         // With both turns neither file changes, so they are saved as a killed program would leave them.
         let (turn, wal_turn) = (database.turn.lock().await, wal.turn.lock().await);
@@ -209,6 +210,10 @@ impl FileSystem {
         }
         let public = checkpointed.as_ref().map_or(old, |saved| saved.content);
         self.show_instead(database, &turn, Some(public), false).await?;
+        if are_last || database.last_commits.lock().is_some() {
+            let without = database.state.lock().await.item.clone();
+            *database.last_commits.lock() = (public != old).then(|| LastCommits::new(site, without, public));
+        }
 
         // A log that other sites got after a crash would corrupt the database that they get now.
         let wal_turn = wal.turn.lock().await;
