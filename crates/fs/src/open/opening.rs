@@ -138,7 +138,9 @@ impl FileSystem {
         };
         let handle = self.add_handle(caller, process, &file, &state, access, way);
         *handle.claim.lock() = claim;
+        let unchanged = unchanged && !self.may_resume(&handle);
         if access.truncate {
+            self.forget_broken_off(&handle);
             for emptier in [&handle].into_iter().chain(&originals) {
                 self.stage(emptier, &mut state, &Edit::Truncate(0)).expect("a truncation needs no room");
             }

@@ -95,6 +95,10 @@ struct Writer {
     /// Its last write was a page of a mapping, which may be any handle's.
     wrote_back: bool,
     word: Word,
+    /// The process that opened it.
+    opener: u32,
+    /// Another process has changed records beside its own since the file was last whole.
+    has_partner: bool,
 }
 
 /// How a handle has gone on, if the first write of its open was at the start of the file, and that has not been whole since.
@@ -134,7 +138,13 @@ impl Writer {
             from_top: FromTop::No,
             wrote_back: false,
             word: Word::Saved,
+            opener: 0,
+            has_partner: false,
         }
+    }
+
+    fn may_keep_records(&self) -> bool {
+        self.change != Change::Nothing && !self.began_afresh && self.from_top != FromTop::Onwards
     }
 
     fn patches(&self) -> bool {
@@ -202,6 +212,20 @@ impl Progress {
         } else if is_first && changed.start == 0 || *from_top == FromTop::Record(changed.start) {
             *from_top = FromTop::Onwards;
         }
+    }
+
+    /// Call it after each write through `writer`, which that process has opened.
+    pub fn note_partners(&mut self, writer: HandleId, opener: u32) {
+        self.writers.entry(writer).and_modify(|writer| writer.opener = opener);
+        let changed = || self.writers.values().filter(|it| it.change != Change::Nothing);
+        if changed().any(|it| it.opener != opener) && changed().all(Writer::may_keep_records) {
+            self.writers.values_mut().for_each(|it| it.has_partner |= it.may_keep_records());
+        }
+    }
+
+    /// Whether `writer` has only changed records, and those are mixed with another process's, which may have gone.
+    pub fn shares_records(&self, writer: HandleId) -> bool {
+        self.writers.get(&writer).is_some_and(|it| it.has_partner && it.may_keep_records())
     }
 
     pub fn writers(&self) -> impl Iterator<Item = HandleId> {

@@ -42,7 +42,16 @@ impl FileSystem {
 
     /// Stages a change to the file's bytes. `drop_set_id` is as in [`crate::Access`].
     pub async fn edit(&self, handle: HandleId, edit: Edit, drop_set_id: bool) -> Result<()> {
-        self.write(&*self.0.handles.get(handle)?, edit, Source::Call { drop_set_id }, &[]).await
+        let handle = self.0.handles.get(handle)?;
+        if handle.of_samba().is_some() && !handle.has_written.load(Ordering::Relaxed) {
+            Box::pin(self.resume_broken_off(&handle, &edit, drop_set_id)).await?;
+        }
+        self.edit_as_it_is(&handle, edit, drop_set_id).await
+    }
+
+    /// Like [`Self::edit`], whatever the program takes the file to have.
+    pub(crate) async fn edit_as_it_is(&self, handle: &Handle, edit: Edit, drop_set_id: bool) -> Result<()> {
+        self.write(handle, edit, Source::Call { drop_set_id }, &[]).await
     }
 
     /// Like [`Self::edit`], for pages of a mapping. The kernel has kept those for long enough already.
@@ -257,6 +266,7 @@ impl FileSystem {
             *handle.strangers.lock() = self.strangers_to(handle, state);
             state.progress.note_fresh_start(handle.id);
         }
+        state.progress.note_partners(handle.id, handle.opener().id);
         match edit {
             _ if source == Source::Mapping || changed.is_empty() => {}
             Edit::Write { .. } | Edit::Append(_) if handle.bypasses_cache => state.pages.bypass(changed),

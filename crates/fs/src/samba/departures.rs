@@ -43,9 +43,11 @@ impl FileSystem {
         }
         state.progress.set_half_way(id, true);
         let has_only_grown = state.progress.change() == Change::Grown;
+        let began_afresh = state.progress.began_afresh(id);
         drop(state);
         tracing::warn!(ino = file.ino.0, "a client of Samba's has left a file half written");
-        if self.save(file, &turn, Occasion::Unasked).await.is_err() || !has_only_grown {
+        let is_saved = self.save(file, &turn, Occasion::Unasked).await.is_ok();
+        if !is_saved || !has_only_grown {
             file.state.lock().await.abandoned.entry(id).or_insert(Errno::IO);
         }
         if has_only_grown {
@@ -53,7 +55,13 @@ impl FileSystem {
             // Or its going would take the mark away again.
             file.state.lock().await.progress.forget(id);
         }
+        let state = file.state.lock().await;
+        let (at, half) = (self.0.site.view().tree().locate(state.item.ino), state.base());
+        drop(state);
         self.let_go(&handle, &turn).await;
+        if let Some(at) = at.filter(|_| is_saved) {
+            self.note_broken_off(&handle, &at, half, began_afresh).await;
+        }
     }
 
     fn leaves_half(&self, handle: &Handle, state: &State) -> bool {
@@ -61,7 +69,8 @@ impl FileSystem {
         let is_partner =
             |it: &Handle| it.file.ino == handle.file.ino && it.may_write() && it.process != handle.process;
         // Those who share a file of records have built on one another's, which must not be taken from under them.
-        let is_shared = !progress.began_afresh(id) && !self.0.handles.those(is_partner).is_empty();
+        let is_shared = progress.shares_records(id)
+            || !progress.began_afresh(id) && !self.0.handles.those(is_partner).is_empty();
         progress.unfinished().any(|writer| writer == id)
             && (progress.is_half_way(id) || progress.began_afresh(id))
             && (state.size() > 0 || state.is_emptied())

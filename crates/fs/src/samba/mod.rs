@@ -5,6 +5,7 @@
 mod departures;
 pub(crate) mod long_names;
 mod old_paths;
+mod resumptions;
 pub(crate) mod searches;
 pub(crate) mod stand_ins;
 pub(crate) mod streams;
@@ -24,6 +25,7 @@ use crate::locks::claims::Use;
 use crate::names::respelling::spelling;
 use crate::open::handles::Handle;
 use crate::recent::Recent;
+use crate::samba::resumptions::{BrokenOff, Resumer};
 use crate::samba::stand_ins::{with_stand_ins, without_stand_ins};
 use crate::{Caller, Errno, FileSystem, HandleId, Metadata, Result};
 
@@ -48,6 +50,8 @@ pub(crate) struct Documents {
     clients: HashSet<Process>,
     /// The connection that each was first seen to have.
     connections: HashMap<Process, Option<Socket>>,
+    /// The saves whose clients have left, and have not read or written those files since.
+    broken_off: Recent<Resumer, BrokenOff>,
 }
 
 impl Documents {
@@ -58,6 +62,7 @@ impl Documents {
             successors: Recent::new(EXAMINED_FILES),
             clients: HashSet::new(),
             connections: HashMap::new(),
+            broken_off: Recent::new(EXAMINED_FILES),
         }
     }
 
