@@ -44,7 +44,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K26 | Closing a duplicate publishes half a rewrite | Open | No script |
 | K27 | A broken save leaves an edit under the backup's name | Fixed | `first-slow-save-breaks-off-and-name-stays-empty` |
 | K28 | `--keep both` leaves the name empty | Does not show | One run, against an edit of the copy, `--keep copy`, `mv` and a stale editor. The original case, in which the sites differ on which is the copy, was not set up |
-| K29 | A crash undoes a delete | Open | `crash-undoes-synced-removals` |
+| K29 | A crash undoes a delete | Open | No script. It does if the directory was not synced. `crash-undoes-confirmed-delete` and `crash-undoes-synced-removals` are fixed |
 | K30 | A crash just after a close names the wrong version | Open | No script |
 | K31 | A first save by a duplicate loses its name | Open | `first-save-through-duplicate-loses-its-name` |
 | K32 | A restored site repeats a change | Open | `restored-site-repeats-renamed-file`. The row's own script, `restored-site-leaves-needless-copy`, is fixed |

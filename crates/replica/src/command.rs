@@ -138,6 +138,9 @@ pub enum Command {
         uid: u32,
         /// The directory.
         dir: hawser_tree::Ino,
+        /// The files that the user's program has created there in place of others, and still has open.
+        #[serde(with = "hawser_model::Added::<5238>")]
+        successors: Vec<hawser_tree::Ino>,
     },
 }
 
@@ -342,7 +345,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             readers.iter().for_each(|reader| tree.hold_if_unseen(at, *reader))
         }
         Command::CopyStrays(records) => records.iter().for_each(|record| tree.copy_strays(*record, writer)),
-        Command::SyncDir { uid, dir } => tree.confirm_removals(*uid, *dir),
+        Command::SyncDir { uid, dir, successors } => tree.confirm_removals(*uid, *dir, successors),
         Command::NodeGone(node) => tree.node_gone(*node, writer),
         Command::Locked(ino, is_locked) => tree.set_locked(*ino, *is_locked),
         Command::Land(versions) => writer.land(tree, versions),

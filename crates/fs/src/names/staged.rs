@@ -12,6 +12,7 @@ use hawser_replica::Command;
 use hawser_site::{Role, Site};
 use hawser_tree::{At, Ino, is_lock_name};
 
+use crate::callers::process::lineage;
 use crate::open::file::{OpenFile, State};
 use crate::open::progress::SAVE_AFTER;
 use crate::{Caller, Errno, FileSystem, Result, ToSave};
@@ -83,12 +84,23 @@ impl FileSystem {
     pub async fn sync_dir(&self, caller: Caller, dir: Ino) -> Result<()> {
         let site = &self.0.site;
         let rows = site.fresh().await;
+        let successors = self.successors_of(caller, dir);
         if rows.tree().level() < hawser_model::Level::DIRECTORY_SYNCS
-            || rows.tree().unsynced_removals(caller.uid, dir).is_empty()
+            || successors.is_empty() && rows.tree().unsynced_removals(caller.uid, dir).is_empty()
         {
             return Ok(());
         }
-        site.execute(Command::SyncDir { uid: caller.uid, dir }).await.map(drop).map_err(|_| Errno::IO)
+        site.execute(Command::SyncDir { uid: caller.uid, dir, successors }).await.map(drop).map_err(|_| Errno::IO)
+    }
+
+    /// The open files that the caller, or a process that started it, has created in place of others in `dir`.
+    /// A rewrite may take hours, and must not lose its last whole version to a sync by any other program.
+    fn successors_of(&self, caller: Caller, dir: Ino) -> Vec<Ino> {
+        let mut made = self.0.handles.those(|it| it.access.truncate && it.uid == caller.uid);
+        made.retain(|it| self.0.site.view().tree().follows_unsynced_removal(it.file.ino, dir));
+        let lineage = if made.is_empty() { Vec::new() } else { lineage(caller.thread) };
+        made.retain(|it| it.process.is_some_and(|by| !by.is_nfs_server() && lineage.contains(&by.pid())));
+        made.iter().map(|it| it.file.ino).collect()
     }
 
     /// What is open here of the file that is shown as `ino`, each under the number that the site knows it by.

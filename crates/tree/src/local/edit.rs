@@ -226,6 +226,7 @@ impl<'t, 'a> Edit<'t, 'a> {
     /// A thing's inode, as it may go on in `directory` as a version of another object.
     pub fn inode_for_reuse(&mut self, slots: &[SlotRef], directory: ObjectId) -> Inode {
         let mut inode = self.inode(slots);
+        inode.hold.iter_mut().for_each(|hold| hold.predecessor = None);
         // What `mktemp` has saved is no version of that object.
         if let Some(hold) = inode.hold.as_mut().filter(|hold| hold.shows_empty_file())
             && inode.body.bytes_apart().is_some()

@@ -9,7 +9,7 @@ use crate::shown::face::{DRAFT, Face, Kept};
 use crate::{Companion, DraftId, Fate, Ino, Item, NO_NODE, Tree, UNFINISHED_XATTR, View};
 
 impl View<'_> {
-    fn hold_on(&self, ino: Ino) -> Option<Hold> {
+    pub(super) fn hold_on(&self, ino: Ino) -> Option<Hold> {
         let mut slots = self.record(self.owner_of(ino)?).sketch?.slots.into_iter();
         slots.find(|slot| slot.now.as_ref().is_some_and(|now| now.ino == ino))?.hold
     }
@@ -167,7 +167,7 @@ impl Edit<'_, '_> {
     fn set_aside_rewrite(&mut self, slot: SlotRef, hold: Hold, open_on: Option<NodeId>) {
         let has_closed = open_on.is_none();
         self.slot(slot).hold = Some(hold.clone());
-        let whole = self.slot(slot).public();
+        let whole = self.slot(slot).public().filter(|public| hold.may_fall_back_to(public));
         // Its writer may still run, and open the folder up in the belief that the old bytes are gone.
         let old = self.slot(slot).being_overwritten().filter(|_| !has_closed).cloned();
         self.first.extend(old.and_then(|old| self.tree.view().concealment(&old)));

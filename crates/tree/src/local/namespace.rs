@@ -97,8 +97,10 @@ impl Edit<'_, '_> {
                     hold.rewriters.extend(held_by);
                 }
             }
+            let have_gone = self.have_gone_for_good(&left);
             let slots = self.recall(&dir, &left);
             self.replace(&dir, &at.name, &slots, inode, basis.map(|basis| basis.seen));
+            self.note_predecessors(&slots, have_gone);
         }
         self.keep_new(ino, !body.is_directory());
         Ok(ino)

@@ -1,13 +1,13 @@
 //! Saves by replacement: a *new* file that takes a name is the next version of the file that has, or
 //! just had, that name. Any other file that takes a name has only moved there, and stays the file that it was.
 
-use hawser_model::{Name, ObjectId, Seen};
+use hawser_model::{Level, Name, ObjectId, Seen};
 use hawser_rules::{ends_like_a_backup, is_backup_of};
 
 use super::draft::REFILL_MS;
 use super::edit::{Edit, Inode, SlotRef, Source};
 use super::save::UNLINKED_SLOTS;
-use crate::local::sketch::{Before, Hold, Slot, Vacancy};
+use crate::local::sketch::{Before, Hold, Predecessor, Slot, Vacancy};
 use crate::shown::face::Face;
 use crate::shown::record::Maker;
 use crate::storage::{Key, Table, decode_row, load};
@@ -31,8 +31,18 @@ impl Vacancy {
 
 impl Tree<'_> {
     /// The user has synced `dir`, so what they have taken from names there no longer makes way for a save. No draft changes by that.
-    pub fn confirm_removals(&mut self, uid: u32, dir: Ino) {
+    /// The same goes for what was there before the open files `successors`.
+    pub fn confirm_removals(&mut self, uid: u32, dir: Ino, successors: &[Ino]) {
         let Ok(directory) = self.view().directory(dir) else { return };
+        let view = self.view();
+        let successors = successors.iter().filter(|ino| view.follows_unsynced_removal(**ino, dir));
+        for face in Vec::from_iter(successors.flat_map(|ino| view.thing(*ino)).flat_map(|it| it.faces)) {
+            let mut record = self.view().record(face.seen.object);
+            let slots = record.sketch.iter_mut().flat_map(|it| &mut it.slots);
+            let own = slots.filter(|slot| slot.now.as_ref().is_some_and(|now| now.ino == face.ino));
+            own.filter_map(|slot| slot.hold.as_mut()?.predecessor.as_mut()).for_each(|it| it.has_gone = true);
+            self.store(face.seen.object, record);
+        }
         for object in self.view().unsynced_removals(uid, dir) {
             let mut record = self.view().record(object);
             let left = record.sketch.iter_mut().flat_map(|it| &mut it.slots).flat_map(|it| &mut it.vacancies);
@@ -43,7 +53,13 @@ impl Tree<'_> {
 }
 
 impl View<'_> {
-    /// The objects that [`Tree::confirm_removals`] would change.
+    /// Whether the open file `ino` was created in place of one that has left `dir`, and that a crash would bring back.
+    pub fn follows_unsynced_removal(&self, ino: Ino, dir: Ino) -> bool {
+        let left = self.hold_on(ino).and_then(|hold| hold.predecessor).filter(|it| !it.has_gone);
+        left.is_some_and(|it| self.directory(dir).is_ok_and(|dir| dir.members.contains(&it.parent)))
+    }
+
+    /// The objects whose vacancies [`Tree::confirm_removals`] would change.
     pub fn unsynced_removals(&self, uid: u32, dir: Ino) -> Vec<ObjectId> {
         let Ok(dir) = self.directory(dir) else { return Vec::new() };
         let mut objects = Vec::new();
@@ -139,6 +155,25 @@ impl Edit<'_, '_> {
     pub fn were_to_be_replaced(&mut self, left: &[Left]) -> bool {
         let (slot, vacancy) = left[0];
         self.slot(slot).vacancies[vacancy].makes_way && self.are_on_their_way_out(left)
+    }
+
+    /// Whether each has been moved away to be kept, or has had its removal confirmed.
+    pub fn have_gone_for_good(&mut self, left: &[Left]) -> bool {
+        left.iter()
+            .all(|&(slot, vacancy)| self.slot(slot).vacancies[vacancy..].iter().all(|it| !it.makes_way))
+    }
+
+    /// A file has just been created in place of those that had left `slots`.
+    pub fn note_predecessors(&mut self, slots: &[SlotRef], has_gone: bool) {
+        if self.tree.view().level() < Level::DIRECTORY_SYNCS {
+            return;
+        }
+        for slot in slots {
+            let slot = self.slot(*slot);
+            if let (Some(Face { place, body, .. }), Some(hold)) = (slot.public(), &mut slot.hold) {
+                hold.predecessor = Some(Box::new(Predecessor { parent: place.parent, body, has_gone }));
+            }
+        }
     }
 
     /// Notes that the file `ino` has just been written or closed, and whether it has just been `created` too.

@@ -83,6 +83,20 @@ pub(crate) struct Hold {
     /// Its saves have only appended, so each state of it is whole.
     #[serde(with = "hawser_model::Added::<5233>")]
     pub is_log: bool,
+    /// Set if the file was created where another had just been.
+    #[serde(with = "hawser_model::Added::<5239>")]
+    pub predecessor: Option<Box<Predecessor>>,
+}
+
+/// A file that had just left the name under which a held one was created.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Predecessor {
+    /// The directory that it left.
+    pub parent: ObjectId,
+    /// Other sites go on seeing this under the name until the hold ends.
+    pub body: Body,
+    /// It has moved on, or its removal has been synced. So it does not come back if the held file is broken off.
+    pub has_gone: bool,
 }
 
 /// Where the bytes are that a program last saved by a close, after which the file stayed open. They may be a whole version or
@@ -131,6 +145,7 @@ impl Hold {
             last_close,
             rewriters,
             is_log,
+            predecessor: None,
         }
     }
 
@@ -174,6 +189,11 @@ impl Hold {
     /// Whether the file has been created or is growing, and no earlier version is to come back if that is broken off.
     pub fn replaces_nothing(&self) -> bool {
         self.writing.fate == if self.saved { Fate::Unfinished } else { Fate::Sealed }
+    }
+
+    /// Whether the version that other sites see may have its name back if this is broken off.
+    pub fn may_fall_back_to(&self, public: &Face) -> bool {
+        !self.predecessor.as_ref().is_some_and(|it| it.has_gone && it.body == public.body)
     }
 
     /// See [`LastClose::Overwritten`].
