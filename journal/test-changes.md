@@ -574,3 +574,21 @@ Each by a tester of that fix.
 | `private-work-is-not-moved-out`, `nfs-listing-of-busy-folder-fails`, `nfs-listing-skips-and-repeats-names` | **Weaker, and no verdict.** Each failed one whole run, and is now a known failure, so it guards nothing. The last two count a failed listing as their bug, where they could not be tried before |
 | 2f2c1080, 23ace85b, e35873a2, 879e4c2f | **No verdict.** They teach the simulator's reference and checks new operations |
 | f5231b95, c20e81c8 | **No verdict** on their edits to two stories. The second follows a review's advice |
+
+## Verdicts on changed tests, at 58dd9710
+
+By an independent reading of each diff, and of the net change since 2057609f. Nothing was run.
+
+| Commit | Test | Verdict | Why |
+|---|---|---|---|
+| c20e81c8 | `nfs-saves-count-as-roots` | Stricter | The restore is repeated only while it names a writer, no longer after any failure. The script is still weaker than at 2057609f, since 957cd7de stops Ganesha first. `nfs-save-blocks-restore`, an expected failure, has that part |
+| a3fe2b7d | `dated-name-is-replaced-by-unsaved-file` | Stricter | The delete must now succeed: before, its failure skipped the second rename and passed. The other file's rename lies between the delete and its rename again. A rename straight after its delete is no longer played |
+| 874ef919 | The simulator's `LateBytes`, two of its stories, `renamed-copy-leaves-name-missing` | **Weaker** than its parent; as strict as 2057609f | The check again excuses a site that had the awaited version, so the simulator passes an open bug and its relatives. That is the excuse that an earlier review refused. The stories were deleted, not marked as expected to fail. `but_does_not_wait_for_a_later_version_that_is_still_at_sea` asks for no holding back, so it looks as if it could have stayed. The script is an expected failure again, and the README lists it |
+| 4bcc8e35 | `retiring-drops-version-that-site-only-fetched` | The script is as strict; **CI is weaker** than at its parent | Only a comment changed, but it is now an expected failure, as its fix was undone. It is newer than 2057609f, and the README lists it |
+| 0c4e6fa3 | `save-by-replacement-keeps-the-spelling` deleted; `save-under-other-spelling-undoes-move` expected to fail | **Weaker** than its parent; as strict as 2057609f | The test went with its fix. Two of its six cases (a change of spelling by way of another name, and by deleting as git does) do not depend on the fix and could have stayed |
+| 06717869 | Three stories of archives and 200 `ARCHIVE_SEEDS` deleted; two `git gc` scripts expected to fail | **Weaker** than its parent; as strict as 2057609f | The stories assert the undone behaviour. The seeds checked only the general promises under packing and deleting, and could have stayed. Three new scripts guard against the regressions |
+| 879e4c2f | The reference model; `moving-forgotten-copy-moves-the-drawing` | Stricter | The script must now hold, and a new story has literal expectations. The model takes `Entry::fork_of` from the product, so it cannot see a mistake there, or an `OnFork` that is left out |
+| 2f2c1080 | `posix.rs`, `private.rs`, `build-next`; three scripts | Stricter | Three scripts must now hold. `ModeFrom` is judged by its `meant`, just as `ModeOfList`. The anchor in `build-next` only follows the last variant |
+| 23ace85b | The reference model; `restored-folder-moves-away-from-its-quota` | Stricter | The script must now hold. The model ignores the new `Heir`, so only scripts check what that does |
+| e35873a2 | The reference model; `restore-to-a-time-leaves-out-open-log` | Stricter | The script must now hold, and another is added. The model's rule for `Backdate` takes the entry's time on trust, so only the scripts check that the time is right |
+| f5231b95 | `pause-drops-unsynced-commits` | As strict | The same five ways by default. `WAYS` only lets a new script play a sixth. Nothing else exports it, though a value in the caller's environment would narrow the test |

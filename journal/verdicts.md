@@ -326,3 +326,30 @@ One database in Sq was corrupted after a stop (`evidence/db4.jsonl`). It fits a 
 - By reading: `regrant.rs` finds `keeps_list` before it drops the change of the list, so a mask may become the group's rights. A name with `\nhint: ` in it may still forge a hint.
 - Most mendings of the regressions that testers found were only read by another tester, and the last four not even that.
 - `OnFork` with forgotten versions has only its own tests. By reading, `write_draft` can part it from its operation at `MAX_ENTRY_BYTES`.
+
+## Verdicts on the operator's tools, at 58dd9710
+
+"Held" means in the runs described, mostly one each. Each script showed at least twice, and its control held. The bucket was a mock.
+
+| Promise | Verdict | How tried |
+|---|---|---|
+| P14 | **Broken** with a bucket | `primary-commits-save-that-its-bucket-has-lost`. A local save of the same bytes held |
+| P38, P134 | **Broken** with a bucket | `retiring-absent-site-skips-the-bucket`, `retiring-takes-word-of-third-sites-bucket`. In five other runs, with a damaged bucket at the primary and no file incoming, it refused |
+| P36, P138: `--mirror` | **Broken** | `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`. A pass mended a damaged file on a lone node |
+| A bad chunk costs only its own part; P116 | **Broken** | `bad-sector-hides-whole-of-last-save`, with 1 MiB, also 15 s after the save and with a kill. With 4 MiB it held in five runs |
+| A backup names what it lacks | **Broken** | `backup-forgets-damaged-history-after-restart`. It named damaged files, and history that a bucket had lost |
+| P32: `restore DIRECTORY` | **Broken** | `restore-leaves-out-young-links-and-empty-files`, in 13 of 48 random stories. No file with bytes was left out |
+| `restore --at` | Held | 144 random stories with open files, moves and deletes, at their own site and at another |
+| A backup is one moment | Held | 192 such stories |
+| P116, P36, P143 otherwise | Held | 40 sparse files with odd names, owners and times, through a rescue and import, a backup restored to a disk and into a mount, and a bundle. A rescue and an export named the damaged files that were shown |
+
+Two first runs of the random stories, of 200 each, met their limit of 170 s on a loaded machine, with no result.
+
+### Leads
+
+- `hand-over` and then `wait --site` exit 0 at an heir whose bucket has lost committed files. `retire` then refuses.
+- `verify` says that "only old versions need" a missing version's damaged bytes.
+- By reading: a retirement now goes by known damage in a bucket, of which a store keeps only 65,536 blobs.
+- By reading: a backup sets `has_gaps_in_history` at any level, so a node that goes back to 0.2.0 should be unable to read it.
+- GNU tar gave six of the rescued files other times, and after a bundle three directories had other times. Neither was traced.
+- Not tried: upgrades, for want of an earlier build; node removal; `backup rebuild`; seeds; these tools under load or power cuts.

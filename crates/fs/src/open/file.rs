@@ -149,6 +149,8 @@ pub(crate) struct Unsaved {
     pub is_mapped: bool,
     /// Some bytes were written while the file had a name, for all that this node knows.
     pub may_precede_removal: bool,
+    /// They end one of SQLite's transactions.
+    pub has_commit: bool,
 }
 
 impl Unsaved {
@@ -171,6 +173,7 @@ impl Unsaved {
             refused: None,
             is_mapped: false,
             may_precede_removal: false,
+            has_commit: false,
         }
     }
 }

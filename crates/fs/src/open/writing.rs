@@ -138,6 +138,7 @@ impl FileSystem {
         self.admit_edit(handle, &mut state, &edit).await?;
         // Without `fsync` this is how a program hears that its commits are no longer being saved.
         let is_refused_log = state.kept_under.is_some()
+            && state.unsaved.as_ref().is_some_and(|unsaved| unsaved.has_commit)
             && matches!(edit, Edit::Write { .. })
             && self.role_of(&state.item).companion == Some(Companion::Wal);
         if is_refused_log || state.unsaved.as_ref().is_some_and(|unsaved| !unsaved.stage.takes(&edit)) {

@@ -4,6 +4,7 @@
 //! that makes a commit saves it**: the one that ends a commit frame in a log, or that voids a journal. The database is saved
 //! before a log or journal is voided, and before it is renamed. A log is also saved when its write lock is given up.
 
+use std::mem::replace;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -95,9 +96,11 @@ impl FileSystem {
         Step { voids_for: role.database.filter(|_| voids), commits }
     }
 
-    /// Writes that a full disk refuses are [kept](crate::open::refusals).
+    /// Saves a commit. Writes that a full disk refuses are [kept](crate::open::refusals).
     async fn save_or_keep(&self, file: &OpenFile) -> Result<()> {
-        if file.state.lock().await.unsaved.is_none() || file.is_kept().await {
+        let had_commit = file.state.lock().await.unsaved.as_mut().map(|it| replace(&mut it.has_commit, true));
+        let Some(had_commit) = had_commit else { return Ok(()) };
+        if had_commit && file.is_kept().await {
             return Ok(());
         }
         let saved = self.save_if_written(file, &self.turn_to_save(file).await).await;
