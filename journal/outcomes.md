@@ -32,7 +32,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K14 | A save by a duplicate, then an emptying and a kill | Does not show | One run, with five kinds of second open and a kill 4 s later. That open was never closed |
 | K15 | An unannounced old disk, with `trust-disks on` | Open | Detecting every such disk is impossible. [The loss is not forced](#the-arguments-that-no-fix-is-possible) |
 | K16 | `node remove` overlooks history after a full disk | Fixed | `removal-after-full-disk-drops-history` |
-| K17 | `site retire` drops a version that the site had only fetched | Open | `retiring-drops-version-that-site-only-fetched`. A fix was undone |
+| K17 | `site retire` drops a version that the site had only fetched | Open | `retiring-drops-version-of-absent-author`, and history that a full disk gave up. `retiring-drops-version-that-site-only-fetched` and `second-retirement-drops-first-sites-history` are fixed |
 | K18 | A contradicted node drops what only it had | Open | No script |
 | K19 | A mapped page undoes another node's bytes | Open | Only for a store of zeros, which has no script. `large-mapping-undoes-another-nodes-save` is fixed |
 | K20 | Five ways in which a stale editor leaves no copy | Open | No script |

@@ -98,6 +98,13 @@ pub(crate) struct OnlyCopies {
 }
 
 impl Site {
+    /// For each of `versions`, whether this site is the one to keep it, and no full disk here has let it go.
+    pub async fn should_have(&self, versions: &[Past]) -> Vec<bool> {
+        let view = self.fresh().await;
+        let expected = blocking(move || Expected::in_view(&view)).await;
+        versions.iter().map(|past| expected.should_have(past)).collect()
+    }
+
     /// Tells the site which of the history in `view` this node is giving up.
     pub(super) fn report_thinning(&self, view: &View, horizon: &Horizon) {
         let (site, new) = (self.clone(), Thinning { at: view.log().frontier(), horizon: horizon.clone() });

@@ -4,13 +4,14 @@ use std::collections::HashMap;
 
 use hawser_model::{Content, Lamport, ObjectId};
 use hawser_rules::{Object, OldVersion, Stamp};
+use serde::{Deserialize, Serialize};
 
 use super::{Need, View};
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, decode_row};
 
 /// A version that has been superseded or deleted, and is not yet forgotten.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Past {
     /// Its bytes, which this site may never have had.
     pub content: Content,

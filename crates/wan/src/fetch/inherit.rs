@@ -9,9 +9,9 @@ use std::io;
 
 use futures_util::future::join_all;
 use hawser_content::{self as content, Assembly, Blob, BlobId, Pin, Purpose, Store};
-use hawser_model::{Content, ObjectId, Seen, SiteId};
+use hawser_model::{Content, ObjectId, Seen};
 use hawser_site::{BytesError, Site, holds_sound};
-use hawser_tree::Need;
+use hawser_tree::{Need, Past};
 use tokio::task::block_in_place;
 
 const OBJECTS_PER_PAGE: usize = 16_384;
@@ -48,8 +48,8 @@ pub(crate) enum Gap {
     Damaged,
     /// The same, of an old or deleted version.
     DamagedPast,
-    /// It is history, which that site saved.
-    Past(SiteId),
+    /// It is history, which may never have come here.
+    Past(Past),
 }
 
 /// Takes all that `leaver` holds and this site has no sound copy of.
@@ -117,7 +117,7 @@ pub(crate) fn gaps_after(
             .needs
             .iter()
             .filter(|&&(content, need)| need == Need::Shown || need == Need::Wanted && was_here(content));
-        let past = holding.past.iter().map(|past| (past.content, Gap::Past(past.saved.site)));
+        let past = holding.past.iter().map(|past| (past.content, Gap::Past(*past)));
         for (content, gap) in shown.map(|(content, _)| (*content, Gap::Damaged)).chain(past) {
             let _pin = store.pin(content);
             if content != Content::EMPTY && matches!(store.is_stored(content.into()), Ok(false)) {
@@ -219,6 +219,14 @@ pub(crate) async fn held(site: &Site, contents: Vec<Content>) -> io::Result<Vec<
     // Together, since each that is lacking may wait out a node that is down.
     let ask = async |content| Ok(site.can_supply(content).await?.then_some(content));
     found(join_all(contents.into_iter().map(ask)).await)
+}
+
+/// For each of `versions`, whether `site` should have it, and is not known to.
+pub(crate) async fn lost(site: &Site, versions: &[Past]) -> Vec<bool> {
+    let is_lost =
+        async |(content, is_due): (Content, bool)| is_due && site.can_supply(content).await != Ok(true);
+    let contents = Vec::from_iter(versions.iter().map(|past| past.content));
+    join_all(contents.into_iter().zip(site.should_have(versions).await).map(is_lost)).await
 }
 
 /// The leaver's side of [`Leaver::blobs`].

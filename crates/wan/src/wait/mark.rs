@@ -19,7 +19,7 @@ use hawser_model::{Content, Seen, SiteId};
 use hawser_net::Lane;
 use hawser_replica::{Lacking, Vector};
 use hawser_site::Site;
-use hawser_tree::{DraftInfo, Ino};
+use hawser_tree::{DraftInfo, Ino, Past};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -76,6 +76,9 @@ pub(crate) enum Topic {
     Vouches(Vec<Content>),
     /// The same, and it begins to fetch those that it lacks.
     Keep(Vec<Content>),
+    /// For each of these, whether it should have the bytes and cannot supply them, as a `Vec<bool>`.
+    /// It is asked from level 4 on.
+    Lost(Vec<Past>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -209,6 +212,7 @@ pub(crate) async fn report(site: Site, twins: &Twins, inquiries: &Inquiries, top
         Topic::Blobs(ids) => codec::encode(
             &inherit::sound_blobs(&site, ids).await.map_err(|error| format!("at that site, {error}")),
         ),
+        Topic::Lost(versions) => codec::encode(&inherit::lost(&site, &versions).await),
         Topic::Holds(contents) => {
             codec::encode(&join_all(contents.into_iter().map(|content| site.try_hold(content))).await)
         }

@@ -1,0 +1,23 @@
+#!/bin/bash
+# Harm: once any office has given up history, no absent site can be retired without `--lose-history`, which also skips the real checks.
+# Promise: P38 (retiring a site after `wait`); fleet.md
+# Needs: a disk that has been tight
+# Story: As in retiring-is-refused-for-versions-site-never-had, but the tight disk is not the primary's. In the control the files are small.
+# Cause: f59b8fc9 counted every version that its author lacked.
+# shellcheck source=tests/defects/lib.sh
+. "$(dirname "$0")/../lib.sh"
+
+up < <(topology_of bergen skarv oslo; echo 'disk_mib = 300')
+O=$(mnt oslo-1)
+must on skarv-1 wait
+must lab stop skarv
+must lab cut oslo
+size=50; control && size=1
+for _ in $(seq 6); do
+    must within 60 dd if=/dev/urandom of="$O/scratch" bs=1M count="$size" conv=fsync
+done
+must save "$O/scratch" last
+must lab heal oslo
+must on bergen-1 wait --site oslo --timeout 80
+on bergen-1 site retire skarv --yes >"$T/said" 2>&1 || shows "$(grep error "$T/said")"
+holds
