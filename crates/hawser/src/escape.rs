@@ -74,9 +74,16 @@ pub(crate) fn say_error(error: impl Display) {
     say!("error: {}", Vec::from_iter(error.to_string().split(HINT).map(plain)).join(HINT));
 }
 
+/// For an error that quotes a file, or a program's output. Its further lines are indented, so that none passes for a hint.
+pub(crate) fn say_quoting_error(error: impl Display) {
+    let text = without_newlines_of(&given_names(), error.to_string());
+    let _ = writeln!(Escaping(io::stderr().lock()), "error: {}", text.trim_end().replace('\n', "\n    "));
+}
+
 /// All that a message may repeat of what the command was given: as it is, and as the path that it leads to.
 fn given_names() -> Vec<String> {
-    let given = std::env::args_os().chain(std::env::var_os("HAWSER_DATA")).chain([".".into()]);
+    let places = ["HAWSER_DATA", "HAWSER_LAB"].into_iter().filter_map(std::env::var_os);
+    let given = std::env::args_os().chain(places).chain([".".into()]);
     let spellings = given.flat_map(|it| std::fs::canonicalize(&it).into_iter().chain([it.into()]));
     spellings.map(|it| it.to_string_lossy().into_owned()).collect()
 }

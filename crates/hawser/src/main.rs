@@ -102,7 +102,9 @@ fn main() -> ExitCode {
         Command::Completions { shell } => help::completions(shell),
         Command::Manual { dir } => help::manual(&dir),
         Command::Gate { mount } => hawser_fs::keep_gate(&mount).map_err(Into::into),
-        Command::Lab(lab) => return lab.run().unwrap_or_else(|error| fail(error.into())),
+        Command::Lab(lab) => {
+            return lab.run().map_err(escape::say_quoting_error).unwrap_or(ExitCode::FAILURE);
+        }
     };
     outcome.and_then(|()| close_output()).map_or_else(fail, |()| ExitCode::SUCCESS)
 }
