@@ -160,7 +160,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K142 | A machine's image owns its bucket | Not reached | |
 | K143 | `committed` comes early at an heir | Not reached | |
 | K144 | Three small failures of the console, locks and Samba | Not reached | Only the console's has been mended, by [the changelog](../CHANGELOG.md) |
-| K145 | An attribute or a lock file's copy goes with no copy | Open | `two-sites-set-one-attribute`. A lock file's copies have no script |
+| K145 | An attribute or a lock file's copy goes with no copy | Open | `merged-folders-hide-one-value`. `two-sites-set-one-attribute` is fixed. A lock file's copies have no script |
 | K146 | A slow new file shows half written | Open | No script |
 | K147 | A restored site serves before it has its own saves | Open | No script |
 | K148 | An upgrade node by node stops the site | Open | Still so from 7106f08. Fixed from 0.2.0 on: `fleet-upgrades-node-by-node`, with a made-up next release |

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bulky::Bulky;
 use crate::nt_acl::{NT_ACL, without_time};
-use crate::{ACCESS_ACL, DEFAULT_ACL, ModeChange, Time, codec};
+use crate::{ACCESS_ACL, DEFAULT_ACL, ModeChange, Time, XattrChange, codec};
 
 /// The longest name of an extended attribute.
 pub const MAX_XATTR_NAME_BYTES: usize = 255;
@@ -58,6 +58,8 @@ pub enum AttrChange {
     },
     /// New permission bits that merge with what another site has done to the mode and the access list.
     ModeFrom(ModeChange),
+    /// Sets or removes an extended attribute, and keeps a value that another site has given it meanwhile.
+    XattrFrom(XattrChange),
 }
 
 impl Attrs {
@@ -116,6 +118,7 @@ impl Attrs {
                 drop(self.xattrs.insert(name.clone(), value.clone()))
             }
             AttrChange::Xattr { name, value: None } => drop(self.xattrs.remove(name)),
+            AttrChange::XattrFrom(change) => change.apply_to(self),
         }
         None
     }
@@ -171,7 +174,7 @@ impl AttrChange {
         match (self, other) {
             (Self::Xattr { name, .. }, Self::Xattr { name: other, .. }) => name == other,
             // Each builds on the one before.
-            (Self::ModeOfList { .. }, _) => false,
+            (Self::ModeOfList { .. } | Self::XattrFrom(_), _) => false,
             (Self::ModeFrom(_), _) => self == other,
             (Self::Mode(_), Self::ModeOfList { .. } | Self::ModeFrom(_)) => true,
             _ => std::mem::discriminant(self) == std::mem::discriminant(other),
@@ -183,7 +186,9 @@ impl AttrChange {
         match self {
             Self::Mode(mode) | Self::ModeOfList { meant: mode, .. } => *mode <= 0o7777,
             Self::ModeFrom(change) => Self::Mode(change.meant).is_valid(),
-            Self::Xattr { name, value } => xattr_is_valid(name, value.as_deref().unwrap_or_default()),
+            Self::Xattr { name, value } | Self::XattrFrom(XattrChange { name, value, .. }) => {
+                xattr_is_valid(name, value.as_deref().unwrap_or_default())
+            }
             Self::Uid(_) | Self::Gid(_) | Self::Mtime(_) | Self::LimitMode(_) => true,
         }
     }

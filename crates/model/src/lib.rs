@@ -25,6 +25,7 @@ mod op;
 mod release;
 mod rule;
 mod time;
+mod xattr_change;
 
 pub use access_change::AccessChange;
 pub use acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
@@ -47,3 +48,4 @@ pub use rule::{
     Account, Cap, LEAST_RATE, LinkRule, LinkRules, MAX_RULE_ITEMS, MAX_RULE_PATH_BYTES, Rule, Selection,
 };
 pub use time::Time;
+pub use xattr_change::XattrChange;

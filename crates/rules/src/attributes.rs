@@ -41,9 +41,18 @@ pub(crate) fn set_attrs(
             branch.attrs.apply_all(&changes);
         }
         let depths = branch.fork.map_or(0, |(_, from)| from.depth + 1).max(seen.version.depth)..head.depth;
-        note_late_change(branch, LateChange { depths, owner, changes: changes.clone().into() });
+        let changes = Vec::from_iter(changes.iter().map(for_superseded)).into();
+        note_late_change(branch, LateChange { depths, owner, changes });
     }
     Outcome::ChangedLate
+}
+
+/// Only a newest version keeps a value that a change has met, so that of many late changes the last is enough.
+fn for_superseded(change: &AttrChange) -> AttrChange {
+    match change {
+        AttrChange::XattrFrom(change) => change.regardless(),
+        other => other.clone(),
+    }
 }
 
 /// A site that goes on changing the version that it shows adds to its one change.

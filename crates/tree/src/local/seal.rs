@@ -283,6 +283,7 @@ impl Tree<'_> {
                         *mode = of_list;
                     }
                     changes.extend(before.attrs.limit_without_list(&attrs));
+                    before.attrs.name_replaced_values(&mut changes, &attrs, view.level());
                 }
                 if before.seen != seen {
                     emit(before.seen, write);

@@ -4,7 +4,7 @@
 //! If this site has `plan` as 0600 and the fleet as 0644, and the last `chmod` here is an entry that the fleet lacks,
 //! it is [repeated](crate::local::regrant). The notes are this site's own: one for each field, until the object is forgotten.
 
-use hawser_model::{Action, AttrChange, Entry, Lamport, ObjectId, Origin};
+use hawser_model::{Action, AttrChange, Entry, Lamport, ObjectId, Origin, XattrChange};
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{Key, Table, load};
@@ -40,7 +40,9 @@ fn field_of(change: &AttrChange) -> Option<AttrChange> {
             Some(AttrChange::Mode(*mode))
         }
         AttrChange::ModeFrom(change) => Some(AttrChange::Mode(change.meant)),
-        AttrChange::Xattr { name, .. } => Some(AttrChange::Xattr { name: name.clone(), value: None }),
+        AttrChange::Xattr { name, .. } | AttrChange::XattrFrom(XattrChange { name, .. }) => {
+            Some(AttrChange::Xattr { name: name.clone(), value: None })
+        }
         other => Some(other.clone()),
     }
 }

@@ -110,7 +110,9 @@ impl Called<'_> {
                     match change {
                         AttrChange::Mode(mode) => inode.attrs.mode = mode,
                         AttrChange::LimitMode(limit) => inode.attrs.mode &= limit,
-                        AttrChange::ModeOfList { .. } | AttrChange::ModeFrom(_) => {
+                        AttrChange::ModeOfList { .. }
+                        | AttrChange::ModeFrom(_)
+                        | AttrChange::XattrFrom(_) => {
                             unreachable!("only sealing makes these")
                         }
                         AttrChange::Uid(uid) => inode.attrs.uid = uid,

@@ -319,6 +319,13 @@ impl Reference {
                 AttrChange::Mtime(time) => {
                     self.versions.get_mut(&seen.version).expect("it was made").mtime = *time
                 }
+                AttrChange::XattrFrom(from) => {
+                    for id in &owned {
+                        let version = self.versions.get_mut(id).expect("just seen");
+                        let is_newest = self.lines[version.line].head == *id;
+                        _ = version.attrs.apply(&if is_newest { change.clone() } else { from.regardless() });
+                    }
+                }
                 _ => owned
                     .iter()
                     .for_each(|id| _ = self.versions.get_mut(id).expect("just seen").attrs.apply(change)),
