@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 use hawser_content::{Checked, is_hole};
 use hawser_model::{ACCESS_ACL, Body, Content, DEFAULT_ACL, Name, Special};
-use hawser_tree::{Cursor, Ino, Item, Listed, UNFINISHED_XATTR, View};
+use hawser_tree::{Cursor, Ino, Item, LOG_OF_XATTR, Listed, UNFINISHED_XATTR, View};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, RenameFlags, Timespec, Timestamps, XattrFlags};
 use rustix::io::Errno;
 
@@ -162,6 +162,7 @@ impl Extraction<'_> {
         if item.attrs.xattrs.remove(UNFINISHED_XATTR).is_some() {
             self.watcher.complain(&spell(&self.path), "it was still growing, and may lack its end");
         }
+        item.attrs.xattrs.remove(LOG_OF_XATTR);
         // Nothing withholds a plain file.
         if let Some(version) = self.view.withheld_version(&item) {
             item.attrs = self.view.attrs_for_reuse(&version, item.attrs, item.place.parent);

@@ -49,6 +49,7 @@ pub fn tar_header(
     }
     // The stored list may be from before a `chmod`.
     let mut xattrs = attrs.xattrs.clone();
+    xattrs.remove(hawser_tree::LOG_OF_XATTR);
     xattrs.extend(attrs.acl().map(|list| (ACCESS_ACL.to_vec(), list.encode())));
     for (name, value) in xattrs.iter() {
         let escaped = name.iter().flat_map(|byte| match byte {

@@ -47,7 +47,7 @@ pub use office::{Nomination, Regime};
 pub use part::part_size;
 pub use rulings::edition_of_rules;
 pub use shown::choice::{Forgotten, Forsaken};
-pub use shown::companion::Companion;
+pub use shown::companion::{Companion, LOG_OF_XATTR};
 pub use shown::conflict_name::attributed_name;
 pub use shown::depth::MAX_DEPTH;
 pub use shown::frozen::Frozen;

@@ -61,7 +61,9 @@ impl FileSystem {
             return Err(Errno::NOLCK);
         }
         if !wait
-            && (self.would_intrude(&handle, &request).await || self.is_database_busy(&handle, &lock).await)
+            && (self.would_intrude(&handle, &request).await
+                || self.is_beside_anothers_log(&handle, &request).await
+                || self.is_database_busy(&handle, &lock).await)
         {
             return Err(Errno::AGAIN);
         }

@@ -383,7 +383,9 @@ impl FileSystem {
             .removing(&to, self.call_checked(caller.into(), call, found))
             .await?
             .map_err(stale_if_changed)?;
-        let Some((editor, moved)) = editor.zip(moved) else { return Ok(()) };
+        let Some(moved) = moved else { return Ok(()) };
+        self.note_log(caller.uid, &moved).await;
+        let Some(editor) = editor else { return Ok(()) };
         let describe = |from, to, file: &Item, after| {
             let is_foreign = self.0.site.view().tree().may_hold_foreign_work(file);
             Moved { from, to, ino: file.ino, before: file.seen, after, is_foreign }

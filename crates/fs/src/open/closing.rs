@@ -110,6 +110,9 @@ impl FileSystem {
         thread.into_iter().for_each(|thread| handle.file.note_other_call(thread));
         let saved = self.save_writes_of(&handle, thread).await;
         self.end_rereading(&handle).await;
+        if saved.is_ok() && handle.has_written.load(Ordering::Relaxed) {
+            self.note_log_at_close(&handle).await;
+        }
         let locked = handle.file.lock_owners.lock().remove(&(Family::Posix, owner)).is_some();
         if locked {
             let saved = saved.and(self.hand_over_database(&handle.file).await);

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use hawser_content::Store;
+use hawser_content::{Saved, Store};
 use hawser_model::{Body, Content, Name};
 use hawser_replica::{Command, Refusal};
 use hawser_tree::{Call, CallError, Companion, Ino, Item, NO_NODE, Plan, Save};
@@ -163,6 +163,26 @@ impl FileSystem {
             }
     }
 
+    /// Stores what a log or journal in `dir` makes of a database, if that differs. `None` if it is to be left alone.
+    pub(super) async fn recovered(
+        &self,
+        kind: Companion,
+        dir: Ino,
+        old: Content,
+        pages: Content,
+    ) -> Result<Option<Option<Saved>>> {
+        let fs = self.clone();
+        let is_there = move |path: &[u8]| journal::has_super_journal(&fs.0.site.view().tree(), dir, path);
+        let recover = move |store: &Store| match kind {
+            Companion::Wal if wal::is_sqlite(store, old, pages)? => {
+                wal::checkpointed(store, old, pages).map(Some)
+            }
+            Companion::Journal => journal::rolled_back(store, old, pages, is_there),
+            _ => Ok(None),
+        };
+        self.build_on(&[old, pages], recover).await
+    }
+
     async fn try_to_clear_up(&self, part: Ino, left_by: LeftBy) -> Result<()> {
         let (site, rows) = (&self.0.site, self.0.site.view());
         let found = rows.stat(part).ok().and_then(|file| self.database_with_companion(&file));
@@ -176,16 +196,8 @@ impl FileSystem {
             return Ok(());
         }
 
-        let (fs, dir) = (self.clone(), premises.first().map_or(Ino::ROOT, |(at, _)| at.dir));
-        let is_there = move |path: &[u8]| journal::has_super_journal(&fs.0.site.view().tree(), dir, path);
-        let recover = move |store: &Store| match kind {
-            Companion::Wal if wal::is_sqlite(store, old, pages)? => {
-                wal::checkpointed(store, old, pages).map(Some)
-            }
-            Companion::Journal => journal::rolled_back(store, old, pages, is_there),
-            _ => Ok(None),
-        };
-        let Some(recovered) = self.build_on(&[old, pages], recover).await? else { return Ok(()) };
+        let dir = premises.first().map_or(Ino::ROOT, |(at, _)| at.dir);
+        let Some(recovered) = self.recovered(kind, dir, old, pages).await? else { return Ok(()) };
         let mut calls = Vec::new();
         if let Some(saved) = &recovered {
             site.secure(saved).await.map_err(Cause::errno)?;

@@ -9,6 +9,7 @@
 
 mod backoff;
 mod closing;
+mod copied;
 mod index;
 mod journal;
 mod outdated;

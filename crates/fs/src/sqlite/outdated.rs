@@ -19,7 +19,7 @@ use crate::{Caller, Errno, FileSystem, LockRequest, Result};
 const PENDING_BYTE: u64 = 0x4000_0000;
 
 /// Whether SQLite begins with this lock. It takes the pending byte first, unless it keeps the database to itself.
-fn begins_use(request: &LockRequest) -> bool {
+pub(super) fn begins_use(request: &LockRequest) -> bool {
     is_on_database(request)
         || request.family == Family::Posix && request.range == (PENDING_BYTE..=PENDING_BYTE)
 }

@@ -468,7 +468,8 @@ impl Parcel {
         if !self.body.is_directory() && there.mtime.parts().0 != self.mtime.parts().0 {
             self.losses.push("the tree has it with another time".into());
         }
-        if self.attrs.xattrs != there.attrs.xattrs {
+        let shown = there.attrs.xattrs.iter().filter(|(name, _)| *name != hawser_tree::LOG_OF_XATTR);
+        if !self.attrs.xattrs.iter().eq(shown) {
             self.losses.push("the tree has it with other extended attributes".into());
         }
     }

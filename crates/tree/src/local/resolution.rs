@@ -1,8 +1,9 @@
 //! Settling a conflict, with the calls that a person could make by hand.
 
-use hawser_model::{Body, Content, Name, Time};
+use hawser_model::{Body, Content, Name, Place, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::shown::companion::is_log_of;
 use crate::{
     At, Call, CallError, Companion, Conflict, ConflictKind, Ino, Item, Plan, RenameMode, Save, View,
     attributed_name,
@@ -76,7 +77,7 @@ impl Resolution {
 
 impl View<'_> {
     /// How to settle `conflict`. The first call is the one to check permissions for: the rest change
-    /// no name, byte or attribute.
+    /// no name, byte or attribute, except that a log shares the lot of its database.
     pub fn plan(&self, conflict: &Conflict, how: &Resolution) -> Result<Plan, Unfit> {
         let name_of = |path: &[Name]| path.last().cloned().ok_or(Unfit::Kind);
         let at =
@@ -104,7 +105,8 @@ impl View<'_> {
         let contested = At { dir: at.dir, name: name_of(&conflict.path)? };
         let holder = self.lookup(contested.dir, &contested.name).ok();
 
-        let calls = match (how, conflict.copy_path.is_some(), conflict.kind) {
+        let sides = (item.clone(), holder.clone());
+        let mut calls = match (how, conflict.copy_path.is_some(), conflict.kind) {
             (Resolution::KeepOriginal, true, _) => {
                 let holder = holder.ok_or(Unfit::NoOriginal)?;
                 self.require_disposable(&item)?;
@@ -151,8 +153,43 @@ impl View<'_> {
             (Resolution::Dismiss, false, _) => vec![dismiss],
             _ => return Err(Unfit::Kind),
         };
+        if let (copy, Some(holder)) = &sides
+            && conflict.copy_path.is_some()
+        {
+            for kind in Companion::LOGS {
+                if let Some((premise, call)) = self.settle_log(kind, copy, holder, &calls[0]) {
+                    premises.push(premise);
+                    calls.push(call);
+                }
+            }
+        }
         // Left as a draft, it could get into a backup, and be done a second time after a restore.
         Ok(Plan { premises, calls, is_final: true, ..Plan::default() })
+    }
+
+    /// If `choice` would leave a log that was copied in beside the other side of the conflict: that log, and what takes it away.
+    fn settle_log(
+        &self,
+        kind: Companion,
+        copy: &Item,
+        holder: &Item,
+        choice: &Call,
+    ) -> Option<((At, Item), Call)> {
+        let log = self.companion_of(&holder.place, kind)?;
+        let from = self.locate(log.ino)?;
+        let call = match (choice, is_log_of(&log, copy), is_log_of(&log, holder)) {
+            (Call::Unlink(..), true, false)
+            | (Call::Rename { mode: RenameMode::Replace, .. }, false, true) => {
+                Call::Unlink(from.clone(), None)
+            }
+            (Call::Rename { to, mode: mode @ RenameMode::NoReplace, .. }, true, false) => {
+                let name = kind.place_beside(&Place { name: to.name.clone(), ..holder.place })?.name;
+                let (from, to) = (from.clone(), At { dir: to.dir, name });
+                Call::Rename { from, to, mode: *mode, basis: None, remover: None, just_closed: false }
+            }
+            _ => return None,
+        };
+        Some(((from, log), call))
     }
 
     /// Whether a file is open here with content that other sites may not see yet.
