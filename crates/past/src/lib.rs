@@ -24,7 +24,7 @@ pub use bursts::{Burst, MEMORY_S, Runs};
 pub use changes::{Changes, Error, MAX_CHANGES};
 pub use deeds::{Deed, Verb};
 pub use rewind::Rewind;
-pub use route::{Excuse, Folder, Put, Removal, Route, name_aside};
+pub use route::{Excuse, Folder, InUse, Put, Removal, Route, name_aside};
 pub use then::{Former, Index, Then};
 
 /// The longest path that has all of `paths` at or under it.

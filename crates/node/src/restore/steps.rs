@@ -250,6 +250,12 @@ fn hold(view: &View, found: &Item, unsaved: &HashSet<Ino>, batch: &mut Batch) ->
         batch.changes_directory = true;
         return Ok(item);
     }
+    batch.plan.unlocked.extend(at_rest(view, &item, unsaved)?);
+    Ok(item)
+}
+
+/// Fails if a program is at work on a file. Otherwise returns the files that must stay unlocked while it is changed.
+pub(super) fn at_rest(view: &View, item: &Item, unsaved: &HashSet<Ino>) -> Result<[Ino; 2], String> {
     let database = view.database_of(&item.place).map_or_else(|| item.clone(), |(_, database)| database);
     if view.is_being_written(item.ino) || unsaved.contains(&item.ino) {
         return Err(WRITING.into());
@@ -258,8 +264,7 @@ fn hold(view: &View, found: &Item, unsaved: &HashSet<Ino>, batch: &mut Batch) ->
     } else if has_log(view, &database) {
         return Err(HAS_LOG.into());
     }
-    batch.plan.unlocked.extend([item.ino, database.ino]);
-    Ok(item)
+    Ok([item.ino, database.ino])
 }
 
 /// If `log` is the name of a database's log, has `batch` rely on that database's being `expected`, and at rest.

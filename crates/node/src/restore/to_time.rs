@@ -8,14 +8,14 @@ use std::time::{Duration, SystemTime};
 
 use hawser_content::Purpose;
 use hawser_model::{Body, Name, SiteName, Time};
-use hawser_past::{Changes, Put, Route};
-use hawser_tree::{Ino, Plan, Stamp, View};
+use hawser_past::{Changes, InUse, Put, Route};
+use hawser_tree::{Ino, Item, Plan, Stamp, View};
 use hawser_wan::{UnknownSite, Waiting};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 
-use super::steps::{Batch, Progress, Step};
+use super::steps::{Batch, Progress, Step, at_rest};
 use super::{FILES_AT_ONCE, Restorer, WRITING};
 use crate::RestoreReport;
 use crate::access::Caller;
@@ -88,9 +88,15 @@ impl Node {
         }
         self.fresh().await?;
         self.wan.await_logged(|_| true).await;
-        let unsaved = if wish.to.is_none() { self.unsaved().await } else { HashSet::new() };
+        let (unsaved, written) = match wish.to {
+            None => tokio::join!(self.unsaved(), self.being_written()),
+            Some(_) => Default::default(),
+        };
         let (rows, began) = (self.fresh().await?, Time::from(SystemTime::now()));
-        let route = block_in_place(|| route(caller, &rows, path, wish, began));
+        let route = block_in_place(|| {
+            let is_busy = &|file: &Item| at_rest(&rows.tree(), file, &written).is_err();
+            route(caller, &rows, path, wish, began, InUse { unsaved: &unsaved, is_busy })
+        });
         let route = route.map_err(|error| format!("{}: {error}", spell(path)))?;
         let site = site_name(&rows.tree(), rows.tree().site());
         let open = block_in_place(|| still_open(caller, &rows.tree(), path, unsaved, &route));
@@ -123,6 +129,7 @@ fn route(
     path: &[Name],
     wish: &GoBack,
     now: Time,
+    in_use: InUse,
 ) -> Result<Route, String> {
     let (view, reader) = (rows.tree(), caller.as_reader());
     let id_of = |name: &SiteName| {
@@ -136,7 +143,7 @@ fn route(
     let is_undone =
         |by: Stamp| wish.by.is_none_or(|uid| uid == by.uid) && site.is_none_or(|it| it == by.site);
     let rewind = changes.undo(&view, is_undone);
-    let Some(to) = &wish.to else { return Ok(rewind.route_in_place(reader)) };
+    let Some(to) = &wish.to else { return Ok(rewind.route_in_place(reader, in_use)) };
     let (_, dir) = to.split_last().ok_or("a copy cannot take the place of the whole tree")?;
     let dir = caller.resolve(&view, dir).map_err(|error| format!("{}: {error}", spell(dir)))?;
     rewind.route_to_copy(reader, dir, to).ok_or_else(|| format!("it did not exist at {}", wish.at))

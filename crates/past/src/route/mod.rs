@@ -3,6 +3,8 @@
 mod databases;
 mod planner;
 
+use std::collections::HashSet;
+
 use hawser_model::{Barriers, Body, Name, Place};
 use hawser_tree::{Imported, Ino, Item};
 
@@ -17,6 +19,15 @@ pub(crate) fn is_set_aside(from: &Place, to: &Place) -> bool {
     let name = to.name.to_string();
     let number = name.strip_suffix(')').and_then(|it| it.rsplit(' ').next()?.parse().ok());
     from.parent == to.parent && number.is_some_and(|it| name_aside(&from.name, Ino(it)) == to.name)
+}
+
+/// What programs are doing to the site's files, which no log says.
+#[derive(Clone, Copy)]
+pub struct InUse<'a> {
+    /// The files with writes that no disk has.
+    pub unsaved: &'a HashSet<Ino>,
+    /// Whether a step for a file would be refused.
+    pub is_busy: &'a dyn Fn(&Item) -> bool,
 }
 
 /// A directory that something is to be in.

@@ -13,7 +13,7 @@ use hawser_model::{Attrs, Barriers, Body, Name, ObjectId, Seen, Time};
 use hawser_tree::{Companion, Imported, Ino, Item, MAX_DEPTH, Reader, View, attributed_name};
 
 use super::databases::Databases;
-use super::{Excuse, Folder, Put, Removal, Route};
+use super::{Excuse, Folder, InUse, Put, Removal, Route};
 use crate::rewind::{Line, Rewind, Rewound, State, Whereabouts};
 
 /// A line as it is to be.
@@ -52,7 +52,7 @@ struct Planner<'a> {
 
 impl<'a> Rewind<'a> {
     /// The steps that make the path what it was. If nothing was there, it stands for the path that its present holder had.
-    pub fn route_in_place(&'a self, reader: Reader<'a>) -> Route {
+    pub fn route_in_place(&'a self, reader: Reader<'a>, in_use: InUse) -> Route {
         let mut planner = Planner::new(self, reader);
         let top = planner.tops().pop();
         planner.logs = top
@@ -61,7 +61,7 @@ impl<'a> Rewind<'a> {
             .map(|(_, line, _)| line)
             .collect();
         let top = top.map_or_else(|| self.changes.path.clone(), |top| top.path);
-        let mut wanted = Vec::from_iter(self.lines.keys().filter_map(|line| planner.difference(*line, &top)));
+        let mut wanted = Vec::from_iter(self.lines.keys().filter_map(|line| planner.difference(*line, &top, in_use)));
         let gone: HashSet<Line> = wanted.iter().filter(|it| !it.state.exists).map(|it| it.line).collect();
         for Wanted { state, shown, .. } in &wanted {
             let Some(item) = shown else { continue };
@@ -157,6 +157,30 @@ impl<'a> Rewind<'a> {
         })
     }
 
+    /// Whether later work that no step can undo is shown at or beneath `top`: the log lacks it, or its file cannot be changed now.
+    fn has_work_in_hand(&self, top: &Item, in_use: InUse) -> bool {
+        let mut pending = vec![top.clone()];
+        while let Some(item) = pending.pop() {
+            if item.body.is_directory() {
+                pending.extend(self.view.list_all(item.ino).filter_map(|it| self.view.stat(it.ino).ok()));
+                continue;
+            }
+            let stays = |line: Option<Line>| {
+                let Some((line, now)) = line.and_then(|it| Some((it, self.branch(it)?))) else { return true };
+                let is_settled = item.body == now.head.body;
+                let is_draft = !is_settled && self.view.branch_of(item.seen).is_none();
+                let is_later = self.lines.get(&line).is_some_and(|then| {
+                    self.is_new(line, then) || item.ino != top.ino && then.state.place.parent != now.place.parent
+                });
+                is_draft || is_later && (!is_settled && !now.is_missing() || (in_use.is_busy)(&item))
+            };
+            if in_use.unsaved.contains(&item.ino) || self.lines_of(&item).into_iter().any(stays) {
+                return true;
+            }
+        }
+        false
+    }
+
     /// The lines that are shown in a directory, and that no change has named.
     fn unchanged_in(&self, dir: ObjectId) -> Vec<Line> {
         let Some(shown) = self.shown((dir, 0)) else { return Vec::new() };
@@ -223,7 +247,7 @@ impl<'a> Planner<'a> {
     }
 
     /// What a line is to be, if putting back `top` has to do with it.
-    fn difference(&mut self, line: Line, top: &[Name]) -> Option<Wanted> {
+    fn difference(&mut self, line: Line, top: &[Name], in_use: InUse) -> Option<Wanted> {
         let (rewind, rewound) = (self.rewind, &self.rewind.lines[&line]);
         let branch = rewind.branch(line)?;
         let (now, mut state) = (State::of(&branch), rewound.state.clone());
@@ -254,17 +278,20 @@ impl<'a> Planner<'a> {
             self.has_hidden = true;
             return None;
         }
-        let is_settled = shown.as_ref().map_or(!now.exists, |it| it.body == now.version.body);
-        if !is_settled && !branch.is_missing() {
-            return self.leave_out(path, Excuse::Unsettled);
-        }
         let takes_work_along = if was_inside {
             rewound.has_moved_on || self.above_kept.contains(&line.0)
         } else {
             rewind.is_new(line, rewound) || self.above_new.contains(&line.0)
         };
-        if takes_work_along && now.exists && self.opens_up(now.place.parent, state.place.parent) {
+        if now.exists
+            && self.opens_up(now.place.parent, state.place.parent)
+            && (takes_work_along || shown.as_ref().is_some_and(|it| rewind.has_work_in_hand(it, in_use)))
+        {
             return self.leave_out(path, Excuse::Exposed);
+        }
+        let is_settled = shown.as_ref().map_or(!now.exists, |it| it.body == now.version.body);
+        if !is_settled && !branch.is_missing() {
+            return self.leave_out(path, Excuse::Unsettled);
         }
         self.route.left_out.extend(doubt.map(|(_, excuse)| (path.clone(), excuse)));
         Some(Wanted { line, state, path, shown })
