@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use hawser_model::{Attrs, Body, Kind, Lamport, Name, ObjectId, SiteId, Time};
+use hawser_model::{Attrs, Body, Kind, Lamport, Name, ObjectId, Seen, SiteId, Time};
 use hawser_replica::Frontier;
 use hawser_tree::{Branch, Companion, Imported, Item, Listed, Remains, View, attributed_name};
 
@@ -48,10 +48,9 @@ impl Line {
             for remains in view.restorable(dir, None) {
                 let is_theirs = (remains.by.site, remains.by.uid) == (last.by.site, last.by.uid);
                 if is_theirs {
-                    let head = &remains.branch.head;
-                    let made = if head.depth == 0 { head.lamport } else { Lamport(0) };
+                    let made = made_at(view, &remains);
                     let oldest = deletes.entry((removed_at(&remains), remains.by.seconds)).or_insert(made);
-                    *oldest = made.min(*oldest);
+                    *oldest = (made.0.min(oldest.0), made.1.min(oldest.1));
                 }
                 dirs.extend(is_directory(&remains).then_some(remains.seen.object));
             }
@@ -72,11 +71,26 @@ impl Line {
     }
 }
 
+/// An entry, and its date by the remover's clock.
+type When = (Lamport, i64);
+
+const LONG_AGO: When = (Lamport(0), i64::MIN);
+
+/// When the first version was saved.
+fn made_at(view: &View, Remains { seen: Seen { object, .. }, by, .. }: &Remains) -> When {
+    let first = view.object(*object).and_then(|it| view.find(&it, Seen { object: *object, version: object.0 }));
+    let Some(first) = first.map(|it| it.version) else { return LONG_AGO };
+    (first.lamport, if first.by.site == by.site { first.by.seconds } else { LONG_AGO.1 })
+}
+
 /// Each of the `deletes` comes with when the oldest thing that it removed was made. What has come and gone during a pause does not shorten it.
-fn start_of_run(deletes: &BTreeMap<(Lamport, i64), Lamport>, end: (Lamport, i64)) -> Lamport {
+fn start_of_run(deletes: &BTreeMap<When, When>, end: When) -> Lamport {
     let (mut start, mut steps) = (end.0, Vec::new());
     for (&(entry, seconds), &made) in deletes.range(..end).rev() {
-        while steps.pop_if(|(_, made)| *made >= entry).is_some() {}
+        // A delete waits before it is logged, so what is made just after it may come first in the log.
+        let just_after = seconds..=seconds.saturating_add_unsigned(TOGETHER_SECONDS);
+        let came_later = |other: When| other.0 >= entry || other.1 > made.1 && just_after.contains(&other.1);
+        while steps.pop_if(|(_, other)| came_later(*other)).is_some() {}
         let next = steps.last().map_or(end.1, |(seconds, _)| *seconds);
         if next.saturating_sub(seconds) > PAUSE_SECONDS {
             break;
@@ -339,7 +353,7 @@ mod tests {
     fn a_removal_reaches_back_to_the_last_long_pause_even_if_the_clock_was_set_back() {
         let start = |seconds: &[i64], end: (u64, i64)| {
             let deletes =
-                (1..).map(Lamport).zip(seconds.iter().copied()).map(|it| (it, Lamport(0))).collect();
+                (1..).map(Lamport).zip(seconds.iter().copied()).map(|it| (it, LONG_AGO)).collect();
             start_of_run(&deletes, (Lamport(end.0), end.1)).0
         };
         assert_eq!(start(&[10, 500, 550, 610, 611, 612, 900], (6, 612)), 2);
@@ -351,9 +365,20 @@ mod tests {
     fn a_file_that_came_and_went_in_a_pause_does_not_shorten_it() {
         let start = |made| {
             let deletes = [(2, 0, 1), (4, 40, made), (5, 80, 1)];
-            let deletes = deletes.map(|(entry, seconds, made)| ((Lamport(entry), seconds), Lamport(made)));
+            let deletes = deletes.map(|(entry, seconds, made)| ((Lamport(entry), seconds), (Lamport(made), -9)));
             start_of_run(&deletes.into(), (Lamport(6), 80)).0
         };
         assert_eq!([1, 3, 4].map(start), [2, 4, 4]);
+    }
+
+    #[test]
+    fn a_file_that_overtook_a_delete_in_the_log_came_after_it_unless_the_two_were_made_together() {
+        let start = |(first, second)| {
+            let deletes = [(3, 0, (1, first)), (4, 40, (2, second)), (5, 80, (1, first))];
+            let deletes = deletes.map(|(entry, at, made)| ((Lamport(entry), at), (Lamport(made.0), made.1)));
+            start_of_run(&deletes.into(), (Lamport(6), 80)).0
+        };
+        assert_eq!([(-9, 0), (-9, 2)].map(start), [4, 4]);
+        assert_eq!([(-9, -1), (0, 0), (3000, 3600)].map(start), [3, 3, 3]);
     }
 }
