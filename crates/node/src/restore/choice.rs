@@ -78,7 +78,8 @@ const LONG_AGO: When = (Lamport(0), i64::MIN);
 
 /// When the first version was saved.
 fn made_at(view: &View, Remains { seen: Seen { object, .. }, by, .. }: &Remains) -> When {
-    let first = view.object(*object).and_then(|it| view.find(&it, Seen { object: *object, version: object.0 }));
+    let first =
+        view.object(*object).and_then(|it| view.find(&it, Seen { object: *object, version: object.0 }));
     let Some(first) = first.map(|it| it.version) else { return LONG_AGO };
     (first.lamport, if first.by.site == by.site { first.by.seconds } else { LONG_AGO.1 })
 }
@@ -352,8 +353,7 @@ mod tests {
     #[test]
     fn a_removal_reaches_back_to_the_last_long_pause_even_if_the_clock_was_set_back() {
         let start = |seconds: &[i64], end: (u64, i64)| {
-            let deletes =
-                (1..).map(Lamport).zip(seconds.iter().copied()).map(|it| (it, LONG_AGO)).collect();
+            let deletes = (1..).map(Lamport).zip(seconds.iter().copied()).map(|it| (it, LONG_AGO)).collect();
             start_of_run(&deletes, (Lamport(end.0), end.1)).0
         };
         assert_eq!(start(&[10, 500, 550, 610, 611, 612, 900], (6, 612)), 2);
@@ -365,7 +365,8 @@ mod tests {
     fn a_file_that_came_and_went_in_a_pause_does_not_shorten_it() {
         let start = |made| {
             let deletes = [(2, 0, 1), (4, 40, made), (5, 80, 1)];
-            let deletes = deletes.map(|(entry, seconds, made)| ((Lamport(entry), seconds), (Lamport(made), -9)));
+            let deletes =
+                deletes.map(|(entry, seconds, made)| ((Lamport(entry), seconds), (Lamport(made), -9)));
             start_of_run(&deletes.into(), (Lamport(6), 80)).0
         };
         assert_eq!([1, 3, 4].map(start), [2, 4, 4]);

@@ -61,7 +61,8 @@ impl<'a> Rewind<'a> {
             .map(|(_, line, _)| line)
             .collect();
         let top = top.map_or_else(|| self.changes.path.clone(), |top| top.path);
-        let mut wanted = Vec::from_iter(self.lines.keys().filter_map(|line| planner.difference(*line, &top, in_use)));
+        let mut wanted =
+            Vec::from_iter(self.lines.keys().filter_map(|line| planner.difference(*line, &top, in_use)));
         let gone: HashSet<Line> = wanted.iter().filter(|it| !it.state.exists).map(|it| it.line).collect();
         for Wanted { state, shown, .. } in &wanted {
             let Some(item) = shown else { continue };
@@ -170,7 +171,8 @@ impl<'a> Rewind<'a> {
                 let is_settled = item.body == now.head.body;
                 let is_draft = !is_settled && self.view.branch_of(item.seen).is_none();
                 let is_later = self.lines.get(&line).is_some_and(|then| {
-                    self.is_new(line, then) || item.ino != top.ino && then.state.place.parent != now.place.parent
+                    self.is_new(line, then)
+                        || item.ino != top.ino && then.state.place.parent != now.place.parent
                 });
                 is_draft || is_later && (!is_settled && !now.is_missing() || (in_use.is_busy)(&item))
             };
