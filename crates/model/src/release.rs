@@ -24,6 +24,8 @@ impl Level {
     pub const OWN_SIDES: Self = Self(3);
     /// Adds [`crate::Action::Backdate`].
     pub const BACKDATING: Self = Self(4);
+    /// Adds the tally by which a mirror notices that its memory is an old copy.
+    pub const TALLIES: Self = Self(4);
     /// Adds [`crate::Action::Heir`].
     pub const HEIRS_OF_FOLDERS: Self = Self(4);
     /// Adds the command by which the sync of a directory confirms deletes.

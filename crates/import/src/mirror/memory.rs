@@ -13,6 +13,7 @@ use hawser_tree::storage::Key;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::tally::Tally;
 use super::{Mirror, Mode};
 use crate::Error;
 
@@ -27,6 +28,8 @@ const TWIN: u8 = b't';
 
 /// Earlier releases wrote no [`TWIN`] keys. This key says that they have been made up for.
 const HAS_TWINS: &[u8] = b"has twins";
+
+const TALLY: &[u8] = b"count of passes";
 
 /// One thing as the source has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,6 +164,16 @@ impl Memory {
     pub fn distrust(&self, thing: &Thing) -> Result<(), Error> {
         let thing = Thing { inode: SourceInode { changed: None, ..thing.inode }, ..thing.clone() };
         Ok(self.rows.insert(key(RECORD, thing.id, None), codec::encode(&thing))?)
+    }
+
+    pub fn tally(&self) -> Result<Option<Tally>, Error> {
+        self.load(TALLY.to_vec())
+    }
+
+    /// Durably.
+    pub fn set_tally(&self, tally: &Tally) -> Result<(), Error> {
+        self.rows.insert(TALLY, codec::encode(tally))?;
+        self.sync()
     }
 
     pub fn sync(&self) -> Result<(), Error> {

@@ -11,7 +11,7 @@ use std::path::Path;
 
 use hawser_content::{Purpose, Saved};
 use hawser_model::{AttrChange, Attrs, Body, Content, Name, Time};
-use hawser_tree::{At, Call, Ino, Item, RenameMode, Save, attributed_name};
+use hawser_tree::{At, Call, Ino, Item, Reader, RenameMode, Save, attributed_name};
 
 use super::memory::Thing;
 use super::steps::{Effect, Step};
@@ -94,10 +94,15 @@ impl Pass {
         };
 
         let was = known.as_ref().map_or((shown.mtime, &shown.attrs), |it| (it.mtime, &it.attrs));
-        let attrs = merge_attrs(was.1, &thing.attrs, &shown.attrs, &mut step);
+        let is_base_sure = self.is_base_sure(known.as_ref(), &thing);
+        let attrs = merge_attrs(was.1, is_base_sure, &thing.attrs, &shown.attrs, &mut step);
         let is_sources = known.as_ref().is_some_and(|it| it.body == shown.body);
         match thing.body {
-            Body::File(content) if is_edited && shown.body != thing.body => {
+            Body::File(content)
+                if is_edited
+                    && shown.body != thing.body
+                    && (is_sources || !self.was_brought_over(&thing, known.as_ref(), &shown)) =>
+            {
                 // Neither version may be shown to those who could read only the other.
                 let have_same_readers = attrs.same_access(&shown.attrs) && attrs.same_access(&thing.attrs);
                 if !is_sources && !have_same_readers {
@@ -124,6 +129,18 @@ impl Pass {
         Ok(Some(Step { subject: Some(shown), ..step }))
     }
 
+    /// Whether `shown` was made from the source's present version, which a pass has saved and the memory has lost.
+    fn was_brought_over(&self, thing: &Thing, known: Option<&Thing>, shown: &Item) -> bool {
+        let (Some(known), rows) = (known, self.site.view()) else { return false };
+        let view = rows.tree();
+        let seen = view.base_of_draft(shown.seen).unwrap_or(shown.seen);
+        let versions = view.versions(seen, Reader { uid: 0, groups: &[] }).map(|it| it.version);
+        versions.skip_while(|it| it.id != seen.version).take_while(|it| it.body != known.body).any(|it| {
+            (&it.body, it.mtime, it.by.site, it.by.uid)
+                == (&thing.body, thing.mtime, view.site(), self.above.uid)
+        })
+    }
+
     /// Returns it as it is now remembered. A new one is only queued.
     pub(super) fn merge_directory(
         &mut self,
@@ -146,7 +163,11 @@ impl Pass {
             }
             (Some(shown), known) => {
                 let was = known.as_ref().map_or(&thing.attrs, |it| &it.attrs);
-                let attrs = merge_attrs(was, &thing.attrs, &shown.attrs, &mut step);
+                // The destination may always have had rights of its own.
+                let is_base_sure = self.is_base_sure(known.as_ref(), &thing)
+                    || thing.place.is_none()
+                        && packer::is_as_closed(&shown.attrs, &thing.attrs, self.above.uid);
+                let attrs = merge_attrs(was, is_base_sure, &thing.attrs, &shown.attrs, &mut step);
                 step.calls.extend(set(shown.ino, shown.attrs.changes_to(&attrs)));
                 if self.mirror.mode == Mode::Compare && thing.place.is_some() {
                     step.remark = step.remark.or(self.difference(&thing, &shown, &attrs)?);
@@ -420,11 +441,11 @@ pub(super) fn set(ino: Ino, changes: Vec<AttrChange>) -> Option<Call> {
     (!changes.is_empty()).then_some(Call::SetAttrs { ino, changes, atime: None })
 }
 
-/// The source's changes on top of the tree's. If both have changed who may use it, nobody gains a right.
-fn merge_attrs(was: &Attrs, source: &Attrs, shown: &Attrs, step: &mut Step) -> Attrs {
+/// The source's changes on top of the tree's. If both have changed who may use it, or may have, nobody gains a right.
+fn merge_attrs(was: &Attrs, is_base_sure: bool, source: &Attrs, shown: &Attrs, step: &mut Step) -> Attrs {
     let mut merged = shown.clone();
     merged.apply_all(&was.changes_to(source));
-    if was.same_access(source) || was.same_access(shown) || source.same_access(shown) {
+    if is_base_sure && was.same_access(source) || was.same_access(shown) || source.same_access(shown) {
         return merged;
     }
     step.remark = Some("its rights were changed on both sides, so only those whom both admit may use it");

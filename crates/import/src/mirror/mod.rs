@@ -9,8 +9,10 @@ mod memory;
 mod merge;
 mod opening;
 mod steps;
+mod tally;
 mod walk;
 
+use std::cell::Cell;
 use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
@@ -85,6 +87,10 @@ struct Pass {
     /// The site's own saves whose bytes it has lost. They are not shown, though nobody has replaced them.
     lost: HashMap<Content, Vec<Seen>>,
     caller: mpsc::Sender<Message>,
+    /// Passes have changed the tree that the memory [knows nothing of](tally).
+    has_forgotten: bool,
+    /// This pass has raised the tally.
+    is_counted: Cell<bool>,
 }
 
 /// Makes one pass as `owner`, with its memory in the node's `data`. Files that are `being_written` are left for the next.
@@ -107,6 +113,7 @@ pub async fn mirror<F: Future<Output = HashSet<Ino>>>(
         for (want, _) in own_site.view().tree().own_lost_saves() {
             lost.entry(want.content).or_default().push(want.seen);
         }
+        let has_forgotten = memory.tally()?.is_some_and(|it| it.has_forgotten(&own_site));
         let mut pass = Pass {
             site: own_site,
             mirror,
@@ -119,8 +126,12 @@ pub async fn mirror<F: Future<Output = HashSet<Ino>>>(
             openings,
             lost,
             caller,
+            has_forgotten,
+            is_counted: Cell::new(false),
         };
-        let outcome = walk::walk(&source, &mut pass).and(pass.memory.sync());
+        let outcome = walk::walk(&source, &mut pass);
+        let counted = pass.count_end(outcome.is_ok());
+        let outcome = outcome.and(counted).and(pass.memory.sync());
         let _ = pass.caller.blocking_send(Message::Progress(pass.ledger.close()));
         outcome
     });

@@ -276,6 +276,7 @@ impl Pass {
         if steps.iter().any(|step| self.would_join_a_database(step)) {
             return Err(io::Error::other(BESIDE_DATABASE).into());
         }
+        self.count_start()?;
         if steps[0].goods.is_some() {
             return self.load(steps);
         }

@@ -120,7 +120,7 @@ impl Walk<'_> {
                 self.pass.show_progress()?;
             }
         }
-        if self.pass.mirror.mode == Mode::Compare {
+        if self.pass.mirror.mode == Mode::Compare || self.pass.has_forgotten {
             self.pass.list_surplus(path, directory, &names)?;
         }
         Ok(())

@@ -1,11 +1,12 @@
 //! Several calls as one step, for changes that a person decides on after looking.
 
-use hawser_model::AttrChange;
+use hawser_model::{Added, AttrChange};
 use serde::{Deserialize, Serialize};
 
 use super::namespace::require;
 use super::{Imported, Journal, LaterSaves};
-use crate::{At, Call, CallError, Ino, Item, Tree};
+use crate::storage::{Key, Table, load};
+use crate::{At, Call, CallError, Ino, Item, Tree, View};
 
 /// Changes that are made all together, or not at all.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +24,20 @@ pub struct Plan {
     pub is_final: bool,
     /// It only writes a log or journal into its database, which any later life of the site would do likewise.
     pub clears_up: bool,
+    /// The id of a [tally](View::tally), and the count that it is to be raised to.
+    #[serde(with = "Added::<8261>")]
+    pub tally: Option<(u64, u64)>,
+}
+
+fn key_of_tally(id: u64) -> Key {
+    Key::new().bytes(b"tally").number(id)
+}
+
+impl View<'_> {
+    /// A count that one node keeps on its own disk too. If the site's is the higher, that disk has been put back.
+    pub fn tally(&self, id: u64) -> u64 {
+        load(self.rows, Table::Meta, key_of_tally(id)).unwrap_or(0)
+    }
 }
 
 impl Tree<'_> {
@@ -34,6 +49,9 @@ impl Tree<'_> {
                 (now.ino, now.seen, &now.body, &now.attrs) == (then.ino, then.seen, &then.body, &then.attrs)
             };
             require(self.view().lookup(at.dir, &at.name).is_ok_and(is_same), CallError::Changed)?;
+        }
+        if let Some((id, count)) = plan.tally.filter(|(id, count)| *count > self.view().tally(*id)) {
+            self.txn.put(Table::Meta, key_of_tally(id), &count);
         }
         if plan.clears_up {
             self.recovering = self.view().change_in_doubt(plan.premises.iter().map(|(_, file)| file.ino));
