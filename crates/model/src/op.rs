@@ -1,10 +1,12 @@
 //! Operations on the tree. Each names one object and says what its author saw of it.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, AttrChange, Attrs, Barriers, Body, Lamport, Name, ObjectId, Passage, Seen, SiteId, Time,
-    VersionId,
+    AccessChange, Added, AttrChange, Attrs, Barriers, Body, Lamport, Name, ObjectId, Passage, Seen, SiteId,
+    Time, VersionId,
 };
 
 /// Where an object wants to be. Several may want one place; the names shown are derived from that.
@@ -157,6 +159,9 @@ pub enum Action {
         came: i64,
         /// When it got these bytes.
         saved: i64,
+        /// Where it had been before, in which seconds, and which user moved it on.
+        #[serde(with = "Added::<8262>")]
+        earlier: Vec<(Place, Range<i64>, u32)>,
     },
     /// The directory has been deleted, and this one, which took its place, stands for it wherever it is moved.
     Heir(ObjectId),

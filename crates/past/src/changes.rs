@@ -5,6 +5,7 @@
 //! the changes of `a` include that save.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 
 use hawser_model::{
     Action, AttrChange, Entry, Lamport, Name, ObjectId, Origin, Place, Seen, Time, VersionId,
@@ -68,7 +69,7 @@ impl Changes {
     /// Reads those that were made after the second `since`.
     pub fn read(log: &Log, view: &View, path: &[Name], since: Time, now: Time) -> Result<Self, Error> {
         let entries = || log.entries_after(since, now);
-        let departures = Departures::read(entries().map(|(entry, _)| entry))?;
+        let departures = Departures::read(entries().map(|(entry, _)| entry), since)?;
         let (mut dirs, mut holders) = (HashSet::new(), HashSet::from([ObjectId::ROOT]));
         for name in path {
             dirs = holders;
@@ -82,13 +83,21 @@ impl Changes {
             let early = Vec::from_iter(Early::all_in(&entry, since));
             for (index, op) in entry.ops.iter().enumerate() {
                 let id = op.seen.object;
-                let Some(what) = What::of(log, &entry, index) else { continue };
-                let what = match (&op.action, early.iter().find(|it| it.seen == op.seen)) {
+                let file = early.iter().find(|it| it.seen == op.seen);
+                let stay =
+                    file.and_then(|it| it.stay).filter(|_| matches!(op.action, Action::Backdate { .. }));
+                let moved = stay
+                    .zip(file)
+                    .map(|(stay, file)| What::Moved { from: stay.0.clone(), to: file.place.clone() });
+                let Some(what) = moved.or_else(|| What::of(log, &entry, index)) else { continue };
+                let what = match (&op.action, file) {
                     (Action::Create { .. }, Some(file)) if file.had_its_bytes => continue,
                     (Action::Create { .. }, Some(_)) => What::SavedWhileOpen,
                     // That version had been saved over by then.
                     (Action::Delete { from }, None)
-                        if early.iter().any(|it| it.had_its_bytes && it.place == from) =>
+                        if early
+                            .iter()
+                            .any(|it| it.had_its_bytes && it.stay.is_none() && it.place == from) =>
                     {
                         continue;
                     }
@@ -108,7 +117,9 @@ impl Changes {
                         Some(Action::SavedBy(saver)) => *saver,
                         _ => entry.uid,
                     };
-                    let by = Stamp { site: entry.id.origin.site, uid, seconds: time.parts().0 };
+                    let (uid, seconds) =
+                        stay.map_or((uid, time.parts().0), |(_, span, mover)| (*mover, span.end));
+                    let by = Stamp { site: entry.id.origin.site, uid, seconds };
                     let order = (entry.lamport, entry.id.origin, index);
                     list.push((commit_of(entry.id), Change { order, by, seen: op.seen, what }));
                 }
@@ -131,10 +142,13 @@ impl Changes {
     }
 }
 
-/// A deleted file that was in its place at some time, though the log has it only from a later entry.
+/// A deleted file that was in the tree at some time, though the log has it only from a later entry.
 struct Early<'a> {
     seen: Seen,
+    /// Where it was deleted.
     place: &'a Place,
+    /// If it was elsewhere at that time, as [`Action::Backdate`] has it.
+    stay: Option<&'a (Place, Range<i64>, u32)>,
     had_its_bytes: bool,
 }
 
@@ -142,10 +156,16 @@ impl<'a> Early<'a> {
     fn all_in(entry: &'a Entry, time: Time) -> impl Iterator<Item = Self> {
         let second = time.parts().0;
         entry.ops.iter().filter_map(move |op| {
-            let Action::Backdate { came, saved } = op.action else { return None };
+            let Action::Backdate { came, saved, ref earlier } = op.action else { return None };
             let last = entry.ops.iter().rfind(|it| it.seen == op.seen)?;
             let Action::Delete { from: place } = &last.action else { return None };
-            (came <= second).then_some(Self { seen: op.seen, place, had_its_bytes: saved <= second })
+            let stay = earlier.iter().find(|(_, seconds, _)| seconds.contains(&second));
+            (stay.is_some() || came <= second).then_some(Self {
+                seen: op.seen,
+                place,
+                stay,
+                had_its_bytes: saved <= second,
+            })
         })
     }
 }
@@ -177,11 +197,16 @@ impl What {
 struct Departures(HashMap<ObjectId, Vec<Place>>);
 
 impl Departures {
-    fn read(entries: impl Iterator<Item = Entry>) -> Result<Self, Error> {
+    fn read(entries: impl Iterator<Item = Entry>, since: Time) -> Result<Self, Error> {
         let (mut places, mut count) = (HashMap::<_, Vec<_>>::new(), 0);
-        for op in entries.flat_map(|entry| entry.ops) {
-            if let Action::Move { from, .. } = op.action {
-                places.entry(op.seen.object).or_default().push(from);
+        for entry in entries {
+            let moves = entry.ops.iter().filter_map(|op| match &op.action {
+                Action::Move { from, .. } => Some((op.seen, from)),
+                _ => None,
+            });
+            let stays = Early::all_in(&entry, since).filter_map(|it| Some((it.seen, &it.stay?.0)));
+            for (seen, from) in moves.chain(stays) {
+                places.entry(seen.object).or_default().push(from.clone());
                 count += 1;
             }
             if count > MAX_CHANGES {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Journal;
 use super::edit::Edit;
-use super::last_save::LastSave;
+use super::last_save::{LastSave, Stay};
 use super::stall::Vacated;
 use crate::local::sketch::{Before, Slot};
 use crate::shown::index::name_key;
@@ -65,6 +65,9 @@ pub(crate) struct Draft {
     /// They are logged after the deletes of their earlier versions, which would else pass for their names' last holders.
     #[serde(with = "hawser_model::Added::<3221>")]
     pub last_saves: Vec<LastSave>,
+    /// Where its files were before the log had them, oldest first.
+    #[serde(with = "hawser_model::Added::<8263>")]
+    pub stays: Vec<(Ino, Stay)>,
 }
 
 /// Why drafts are edited.
@@ -264,6 +267,7 @@ impl Edit<'_, '_> {
             behind: drafts.iter().flat_map(|draft| draft.behind.clone()).collect(),
             dated,
             last_saves: drafts.iter().flat_map(|draft| draft.last_saves.clone()).collect(),
+            stays: drafts.iter().flat_map(|draft| draft.stays.clone()).collect(),
         };
         self.tree.put_draft(id, &draft);
         (id, is_due && !is_in_doubt)

@@ -3,7 +3,9 @@
 //! **They reach the history, and no other site ever shows them.** Each is logged as a file of its own, which one entry both
 //! makes and removes. Nobody has seen that file, so no concurrent change can bring it back, and it may be half-written.
 
-use hawser_model::{Action, Level, ObjectId, Op, Place, Seen};
+use std::ops::Range;
+
+use hawser_model::{Action, Added, Level, ObjectId, Op, Place, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::edit::Edit;
@@ -11,8 +13,14 @@ use super::sketch::{Before, LastClose, Slot};
 use crate::history::FLEETING_S;
 use crate::shown::face::Face;
 use crate::{
-    Call, Companion, Fate, Item, Overwrites, RenameMode, Tree, UNFINISHED_XATTR, View, is_lock_name,
+    At, Call, Companion, Fate, Item, Overwrites, RenameMode, Tree, UNFINISHED_XATTR, View, is_lock_name,
 };
+
+/// Of one file. Beyond that, it counts as having stayed at the last of them.
+const MAX_STAYS: usize = 16;
+
+/// A place that a file has left, the seconds at whose end it was there, and the user who moved it on.
+pub(crate) type Stay = (Place, Range<i64>, u32);
 
 /// A file as it was last saved, which the log lacks, or has only in another directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +30,8 @@ pub(crate) struct LastSave {
     pub remover: u32,
     /// By the barriers that it was behind then.
     concealment: Option<Action>,
+    #[serde(with = "Added::<8264>")]
+    stays: Vec<Stay>,
 }
 
 impl View<'_> {
@@ -50,8 +60,10 @@ impl View<'_> {
             && (slot.hold.is_some() || self.database_of(&face.place).is_some());
         let is_work = face.body.bytes_apart().is_some() && !is_companion && !is_lock_name(&face.place.name);
         let differs = |before: &Face| (&before.body, before.place.parent) != (&face.body, face.place.parent);
+        let stays = || self.draft(record.draft()?).map(|draft| draft.stays);
         (is_work && slot.shown_before().is_none_or(differs)).then(|| LastSave {
             concealment: self.concealment(&face).map(|op| op.action),
+            stays: stays().into_iter().flatten().filter(|it| it.0 == face.ino).map(|it| it.1).collect(),
             face,
             remover,
         })
@@ -80,6 +92,12 @@ impl View<'_> {
 impl Edit<'_, '_> {
     /// Ends a `call` that may have done away with the save `last`.
     pub fn keep_for_history(&mut self, call: &Call, last: Option<LastSave>) {
+        if let Call::Rename { from, to, mode, .. } = call {
+            self.note_stay(from);
+            if *mode == RenameMode::Exchange {
+                self.note_stay(to);
+            }
+        }
         let slots = || self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|it| &it.slots);
         let awaits_delete = |last: &LastSave| slots().any(|slot| slot.was_deleted_with(last));
         for id in self.drafts() {
@@ -114,6 +132,31 @@ impl Edit<'_, '_> {
             None => {}
         }
     }
+
+    /// Remembers that a new file, which is still open, was `at` a name until this call. No move of it is ever logged.
+    fn note_stay(&mut self, at: &At) -> Option<()> {
+        let view = self.tree.view();
+        let file = view.lookup(at.dir, &at.name).ok().filter(|_| view.level() >= Level::BACKDATING)?;
+        let record = view.record(file.seen.object);
+        let id = record.draft()?;
+        let slot =
+            record.sketch?.slots.into_iter().find(|it| it.before == Before::New && it.hold.is_some())?;
+        let face = slot.now.filter(|it| it.seen == file.seen && it.arrival.by.seconds < self.by.seconds)?;
+
+        let mut draft = self.tree.take_draft(id);
+        let slots = || self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|it| &it.slots);
+        draft
+            .stays
+            .retain(|(ino, _)| *ino == face.ino || slots().flat_map(|it| &it.now).any(|it| it.ino == *ino));
+        match draft.stays.iter_mut().filter(|(ino, _)| *ino == face.ino).nth(MAX_STAYS - 1) {
+            Some((_, (_, seconds, _))) => seconds.end = self.by.seconds,
+            None => draft
+                .stays
+                .push((face.ino, (face.place, face.arrival.by.seconds..self.by.seconds, self.by.uid))),
+        }
+        self.tree.put_draft(id, &draft);
+        Some(())
+    }
 }
 
 impl Slot {
@@ -136,12 +179,12 @@ impl Tree<'_> {
         let Face { place, pinned_from, body, mtime, attrs, author, arrival, .. } = last.face;
         let place = Place { name: pinned_from.unwrap_or(place.name), ..place };
         let (came, saved) = (arrival.by.seconds, author.seconds);
-        let is_late =
-            came.min(saved) < self.entry_date() - FLEETING_S && self.view().level() >= Level::BACKDATING;
+        let first = last.stays.iter().map(|(_, seconds, _)| seconds.start).fold(came.min(saved), i64::min);
+        let is_late = first < self.entry_date() - FLEETING_S && self.view().level() >= Level::BACKDATING;
         let actions = [
             Some(Action::Create { place: place.clone(), body, mtime, attrs }),
             (author.uid != last.remover).then_some(Action::SavedBy(author.uid)),
-            is_late.then_some(Action::Backdate { came, saved }),
+            is_late.then_some(Action::Backdate { came, saved, earlier: last.stays }),
             last.concealment,
             Some(if is_deleted { Action::Delete { from: place } } else { Action::Absorb }),
         ];
