@@ -9,7 +9,7 @@
 . "$(dirname "$0")/../lib.sh"
 
 sites oslo bergen
-pass() { on bergen-1 import "$T/old" --to archive --mirror "$@"; }
+pass() { on bergen-1 import "$T/old" --to archive --mirror; }
 mkdir "$T/old"; echo secret >"$T/old/salaries"; chmod 600 "$T/old/salaries"
 must pass; settle
 must lab snapshot bergen-1 monday

@@ -12,7 +12,8 @@ must start_lone_node
 cd "$M" || exit 2
 must install -d -m 700 -o 7002 hers
 must install -d -m 777 all all/{new,new/deep,saved,unsaved,synced,moved,idle}
-must as 7002 bash -ec 'for file in all/{saved,unsaved,idle}/form; do echo blank | dd of=$file conv=fsync; done; echo secret | dd of=hers/diary conv=fsync'
+for file in all/{saved,unsaved,idle}/form; do must as 7002 dd of="$file" conv=fsync <<<blank; done
+must as 7002 dd of=hers/diary conv=fsync <<<secret
 survey . >"$T/old"
 mark
 must mv all/* hers

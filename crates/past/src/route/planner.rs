@@ -433,7 +433,7 @@ impl<'a> Planner<'a> {
         };
         let moves = item.as_ref().is_some_and(|it| !is_at_home(it));
         let (lay_behind, standing, mut attrs) =
-            (self.lay_behind(&wanted.state), self.standing(folder), attrs.clone());
+            (self.lay_behind(&wanted), self.standing(folder), attrs.clone());
         // What lay behind a closed directory comes back for its owner alone, unless the like will be above it.
         if !has_bytes && !lay_behind.is_subset(&standing) {
             attrs.mode &= !0o077;
@@ -496,11 +496,17 @@ impl<'a> Planner<'a> {
     }
 
     /// What protected something. A symbolic link has no mode that could take their place.
-    fn lay_behind(&self, state: &State) -> Barriers {
-        match state.version.body {
-            Body::Symlink(_) => Barriers::new(),
-            _ => &self.rewind.barriers_needed(state.place.parent) | &state.version.confined_to,
+    fn lay_behind(&self, Wanted { line, state, .. }: &Wanted) -> Barriers {
+        if matches!(state.version.body, Body::Symlink(_)) {
+            return Barriers::new();
         }
+        let mut barriers = &self.rewind.barriers_needed(state.place.parent) | &state.version.confined_to;
+        // Then its bytes are of a later time, when it may have been in a closed directory.
+        if self.rewind.lines.get(line).is_some_and(|it| it.has_forgotten_version) {
+            let own = state.attrs.file_barrier();
+            barriers.extend(state.version.concealed_by.iter().copied().filter(|it| Some(*it) != own));
+        }
+        barriers
     }
 
     /// The log knows a directory's date only where somebody has set it.
