@@ -353,3 +353,43 @@ Two first runs of the random stories, of 200 each, met their limit of 170 s on a
 - By reading: a backup sets `has_gaps_in_history` at any level, so a node that goes back to 0.2.0 should be unable to read it.
 - GNU tar gave six of the rescued files other times, and after a bundle three directories had other times. Neither was traced.
 - Not tried: upgrades, for want of an earlier build; node removal; `backup rebuild`; seeds; these tools under load or power cuts.
+
+## Verdicts on the core, at 58dd9710
+
+Each script showed in 2 runs of 2, and its control held once.
+
+| Promise | Tried | Verdict |
+|---|---|---|
+| P1 to P4, P6 to P11, P13, P16 to P22, P27 | The recorded load, seed 9101: 200 s, six nodes, 63,187 calls; 28 cuts, 14 pauses, 7 stops, 5 old disks, 3 empty ones, 2 power losses and a kill | Held. The checker marked one of three broken calls, over a temporary file. That was not traced |
+| P1, P18 | 1,600 random histories at three sites, with stale editors and changes to copies. 950 had restarts and paused links, but only 450 had files large enough for a pause to hold | All converged. Five alarms of loss were bytes that showed under two names, each replaced or deleted by somebody who saw it |
+| P31, P70 | The same | **Broken:** `rescued-backup-gets-next-backups-bytes` |
+| P10, P33 | The same | **Broken:** `move-beside-copy-waits-for-absent-vessel`, `skipped-move-still-deletes-its-target` |
+| P1, P2, P8 | 2,200 random programs against a local disk, in ten runs: no fault, pauses, cuts, kills and a stop | No save lost. `pause-hides-new-file-until-saved` showed, and was left out of later short runs |
+| P7, P17 | 320 SQLite programs in four journal modes: no fault, a pause, a kill and a stop | Held. One more run gave no verdict, since its clients did not report after the kill, probably for `SIGBUS` |
+| Full disks, handovers, takeovers and a retention of 0 s | Not tried | |
+
+### Leads
+
+- An `fchmod` that widens a mode in the middle of a rewrite is undone on the name by a crash or a clean stop. It showed often, and may be meant.
+- With two opens of one file in one program, a kill twice made what a `close` had saved a copy, and once undid an emptying. A long cut once left a needless copy.
+- `mv COPY ORIGINAL` once made the original a new copy, while the copy's first author was still running.
+- A site that had edited `a`, and lacked the other side's bytes, once had no `b` after another site's `mv a b`. A script for it could not be tried once, and held once.
+- A change at a cut-off site several times let another site's held-back move or delete through, so that a name vanished.
+- Sixteen or so alarms were of an attribute that was missing from the version it was set on. Most of those that were read came from a save by backup. The rest were not traced.
+
+## Verdicts on the clients and connectors, at 58dd9710
+
+| Promise | Tried | Verdict |
+|---|---|---|
+| P8, P20, P39 | 26 stories of Samba clients that close or leave | **Broken:** `samba-close-behind-read-undoes-save`, `samba-old-connection-undoes-later-save` |
+| P1, P6, P55 | 132 pairs of a Samba or NFS writer and an act on another node or site | **Broken:** `samba-write-lands-on-its-own-earlier-write`, `far-chmod-refuses-owners-nfs-save` |
+| P8, P20 | 77 pairs of a writer on a paused node and mv, rm, vim, sed, rsync or the like | **Broken:** `rename-during-pause-parts-file-from-its-save` |
+| P7, P68 | 168 random SQLite programs in four journal modes, with a kill, a stop, a pause or no fault | Held. Eight died of `SIGBUS` when their node went, as mappings do. Another 24 have no verdict, since a program's death ended the checker |
+| P8, P18, P39 | 2,006 random calls through Samba, NFS and the mount, against a model | Held |
+| P59 | 32 commands by other spellings, with git, rsync, tar and cp | Held |
+
+### Leads
+
+- A Samba client that empties a file through one handle, saves it through a second and leaves gets the old version back. So does one that overwrites part of a temporary file and renames it into place while open. An append on the mount beside a departed client's patch goes to the copy. Each was seen once.
+- In six runs, an NFS open for writing by user 1001 gave `EINVAL`. It did not for user 7001, with a folder of mode 777 made after Ganesha had started. This was not traced.
+- Not tried: logrotate itself, full disks, and faults of a node under Samba or NFS.
