@@ -59,6 +59,10 @@ pub(crate) async fn inherit(site: &Site, leaver: &mut impl Leaver, scrutiny: Scr
         false => Ok(()),
     };
     require_whole_tree()?;
+    // Before any question: if the leaver is away, the caller goes by the damage that is known.
+    if scrutiny == Scrutiny::Read && site.content().bucket_state().is_some() {
+        scrub(site).await.map_err(io::Error::other)?;
+    }
     let sought = |rows: hawser_site::View| {
         Vec::from_iter(rows.tree().sought(None).map(|want| (want.stored, want.seen, want.content)))
     };
@@ -78,9 +82,6 @@ pub(crate) async fn inherit(site: &Site, leaver: &mut impl Leaver, scrutiny: Scr
 
 /// The part of [`inherit`] that takes history and mends damage.
 pub(crate) async fn fill_gaps(site: &Site, leaver: &mut impl Leaver, scrutiny: Scrutiny) -> io::Result<()> {
-    if scrutiny == Scrutiny::Read && site.content().bucket_state().is_some() {
-        scrub(site).await.map_err(io::Error::other)?;
-    }
     let mut after = None;
     while let Some((last, gaps)) = block_in_place(|| gaps_after(site, after, scrutiny)) {
         // Even with none, so that a leaver who waits for the next question hears one.

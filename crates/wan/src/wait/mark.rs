@@ -48,6 +48,8 @@ const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// When every site waits, each is asked for much the same long mark by all others. So such messages are compressed.
 const PACKED_FROM_BYTES: usize = 200;
 const ANSWER_LIMIT: Duration = Duration::from_secs(60);
+/// Less than [`ANSWER_LIMIT`], so that a slow bucket gives a no, and is not read over and over.
+const BUCKET_LIMIT: Duration = Duration::from_secs(50);
 const FIRST_RETRY: Duration = Duration::from_secs(2);
 const LAST_RETRY: Duration = Duration::from_secs(10);
 
@@ -199,13 +201,8 @@ pub(crate) async fn report(site: Site, twins: &Twins, inquiries: &Inquiries, top
         Topic::Ledgers => codec::encode(&metered::ledgers(&site.fresh().await)),
         Topic::Summary => codec::encode(&summary::own(inquiries).await),
         Topic::Twins => codec::encode(&twins.testimony(&site).await),
-        Topic::Vouches(contents) | Topic::Keep(contents) => {
-            let is_kept = async |content| {
-                let _pin = site.content().pin(content);
-                site.try_hold(content).await && site.secure_all(&[content], Purpose::Incoming).await.is_ok()
-            };
-            codec::encode(&join_all(contents.into_iter().map(is_kept)).await)
-        }
+        Topic::Vouches(contents) => codec::encode(&vouch_for(&site, &contents).await),
+        Topic::Keep(contents) => codec::encode(&keep(&site, &contents).await),
         Topic::Supplies(contents) => codec::encode(
             &inherit::held(&site, contents).await.map_err(|error| format!("at that site, {error}")),
         ),
@@ -217,6 +214,35 @@ pub(crate) async fn report(site: Site, twins: &Twins, inquiries: &Inquiries, top
             codec::encode(&join_all(contents.into_iter().map(|content| site.try_hold(content))).await)
         }
     }
+}
+
+/// For each of `contents`, whether it is sound and durable at this site. A bucket is taken at its word.
+async fn keep(site: &Site, contents: &[Content]) -> Vec<bool> {
+    let is_kept = async |content| {
+        let _pin = site.content().pin(content);
+        site.try_hold(content).await && site.secure_all(&[content], Purpose::Incoming).await.is_ok()
+    };
+    join_all(contents.iter().copied().map(is_kept)).await
+}
+
+/// Likewise, but it reads what is in a bucket too. Whatever that does not deliver in time counts as no.
+async fn vouch_for(site: &Site, contents: &[Content]) -> Vec<bool> {
+    let deadline = Instant::now() + BUCKET_LIMIT;
+    let mut answers = keep(site, contents).await;
+    if site.content().bucket_state().is_none() {
+        return answers;
+    }
+    for (&content, answer) in contents.iter().zip(&mut answers) {
+        let store = site.content().without_waiting();
+        let is_sound = hawser_site::blocking(move || {
+            let _pin = store.pin(content);
+            store.holds(content).unwrap_or(false)
+                && store.find_all_damage_in(content).is_ok_and(|bad| bad.is_empty())
+        });
+        let left = deadline.saturating_duration_since(Instant::now());
+        *answer = *answer && !left.is_zero() && tokio::time::timeout(left, is_sound).await.unwrap_or(false);
+    }
+    answers
 }
 
 impl Marks {
