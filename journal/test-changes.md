@@ -592,3 +592,5 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 | 23ace85b | The reference model; `restored-folder-moves-away-from-its-quota` | Stricter | The script must now hold. The model ignores the new `Heir`, so only scripts check what that does |
 | e35873a2 | The reference model; `restore-to-a-time-leaves-out-open-log` | Stricter | The script must now hold, and another is added. The model's rule for `Backdate` takes the entry's time on trust, so only the scripts check that the time is right |
 | f5231b95 | `pause-drops-unsynced-commits` | As strict | The same five ways by default. `WAYS` only lets a new script play a sixth. Nothing else exports it, though a value in the caller's environment would narrow the test |
+
+`open-log-lost-on-clean-stop` now signals its logger only if that still runs. Its workload and check are unchanged. **No verdict.**

@@ -393,3 +393,29 @@ Each script showed in 2 runs of 2, and its control held once.
 - A Samba client that empties a file through one handle, saves it through a second and leaves gets the old version back. So does one that overwrites part of a temporary file and renames it into place while open. An append on the mount beside a departed client's patch goes to the copy. Each was seen once.
 - In six runs, an NFS open for writing by user 1001 gave `EINVAL`. It did not for user 7001, with a folder of mode 777 made after Ganesha had started. This was not traced.
 - Not tried: logrotate itself, full disks, and faults of a node under Samba or NFS.
+
+## Two sites' attributes, retirement and the lab's errors (an independent test of f4a57ca6, 2e0b5e71 and 98c3e809)
+
+- **P2 and convergence** held in 24 cases at three sites and 14 at two, one run each with both programs: removals, forks, saves by rename, deletes, open files, a killed writer, access lists, owners, Samba's streams and flags. One site never conflicted with itself. A case with a hard link could not be tried. The exceptions follow.
+- **P2 is broken** by `equal-saves-drop-one-value` (3 runs of 3, and before the fix too).
+- **P39 is broken** by `streams-copy-empties-another-stream`, and **`restore --at`** by `restore-leaves-attributes-copy` (2 runs of 2 each, and not before the fix). All three controls pass.
+- **Upgrades:** the program before the fix also says level 4, and refuses an upgraded site's link after one `setfattr` there. It caught up once upgraded (one run). By reading, level 3 is not affected.
+- **Not explained:** twice, on a link with the lab's defaults, a set just after another site's left no copy. The first may have arrived in between. At 150 ms all four cases kept both.
+- **P38** held: two of the fix's scripts pass, and two loads (databases, open logs, forks, a restore, a restart) caused no false refusal.
+- **The lab's errors:** its script and `name-forges-line-of-error` pass.
+- **`scripts/build-next`** is as strict. `--check` passes, and it was not built. **`tools/sim`** is as strict, by reading. Its reference uses the product's `Attrs::apply`, so it cannot find a mistake in the new rule itself.
+
+## An independent test of db9cda50, 8a6a84dc and 7cf0109a
+
+Each run was made once, unless a count is given.
+- **P39, P52: broken.** Of eight ways for a Samba client to return, three are worse than before db9cda50 (`samba-save-after-lost-connection-gets-the-halfs-bytes`: shows 2 of 2, the earlier program and the control pass).
+  One gets a needless copy. A resumption holds, also a second one and one after a flush, and so does a patch after a read.
+- **P52: broken** by `crash-after-directory-sync-publishes-empty-file` (shows 2 of 2, the earlier program and the control pass).
+- **P2, P20: held** in 13 ways to begin a file, most after a rotation or removal, with a kill of a lone node and with a pause of 16 s of one of three. Both sites agreed.
+- **P6: held** for 18 rotations on a full disk (appended, rewritten or new; `f.1` moved or removed; then a close, a crash, or room). Before 7cf0109a all were refused. No new log could be created while the disk was full.
+  A new file that was rotated unsaved is empty at the other site after a crash.
+- A site with two nodes from before these commits and one from after took a removal and a new save. A sync of the directory with an open successor was not tried there.
+
+## Fixes after 58dd9710 without a verdict
+
+No independent test has reported on the three fixes for SQLite, those of `restore --at` and of the mirror's memory, or the reading of buckets at a retirement.

@@ -2,12 +2,11 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (24)
+## Tried, and still open (23)
 
 - [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [first-save-through-duplicate-loses-its-name](first-save-through-duplicate-loses-its-name.md): After a crash, a program's first save through a duplicate is a copy, and the older version has the name
-- [full-disk-refuses-a-logs-rotation](full-disk-refuses-a-logs-rotation.md): On a full disk, rotating an open log fails
 - [full-lone-node-refuses-a-logs-rotation](full-lone-node-refuses-a-logs-rotation.md): On a lone node's full disk, rotating an open log fails
 - [git-gc-takes-vessels-own-commits](git-gc-takes-vessels-own-commits.md): After `git gc` ashore, a vessel's repository has no commits until the pack has arrived
 - [hidden-append-by-flag-is-misplaced](hidden-append-by-flag-is-misplaced.md): A node that cannot look at a program puts its appends by `RWF_APPEND` in conflict copies
@@ -20,7 +19,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [programs-directory-lock-holds-on-one-node](programs-directory-lock-holds-on-one-node.md): Two nodes can hold the lock on a directory that no shell has opened
 - [renamed-copy-leaves-name-missing](renamed-copy-leaves-name-missing.md): If a conflict copy is renamed before the primary has the original's bytes, the original's name is missing until they land
 - [restored-site-repeats-renamed-file](restored-site-repeats-renamed-file.md): A restored site repeats a new file that has since been renamed
-- [retiring-drops-version-that-site-only-fetched](retiring-drops-version-that-site-only-fetched.md): Retiring an absent site dropped the last copy of an old version that another site had saved
+- [retiring-drops-version-of-absent-author](retiring-drops-version-of-absent-author.md): Retiring an absent site drops the last copy of an old version whose author is away, and has lost it
 - [samba-never-answers-refused-flush](samba-never-answers-refused-flush.md): Samba never answers a flush that has failed
 - [save-under-other-spelling-undoes-move](save-under-other-spelling-undoes-move.md): A save under another spelling undoes another site's move
 - [second-git-gc-takes-vessels-own-commits](second-git-gc-takes-vessels-own-commits.md): After a second `git gc` ashore, a vessel's repository has no commits until the second pack has arrived
@@ -29,18 +28,23 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (28)
+## Open, and not reached (39)
 
+- [backup-forgets-damaged-history-after-restart](backup-forgets-damaged-history-after-restart.md): A backup is silent on damaged history after a second restart
+- [bad-sector-hides-whole-of-last-save](bad-sector-hides-whole-of-last-save.md): One bad sector hides the whole of a recent save
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
-- [copied-log-goes-into-another-sites-database](copied-log-goes-into-another-sites-database.md): A log that is copied in goes into another site's database
-- [crash-brings-rotated-log-back-over-its-successor](crash-brings-rotated-log-back-over-its-successor.md): If a node crashes just after a log is rotated, and the new one was not opened to append, both names have the old lines
-- [crash-undoes-synced-removals](crash-undoes-synced-removals.md): A crash undoes a synced delete if its successor was open already, or is durable in part
+- [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
+- [crash-after-directory-sync-publishes-empty-file](crash-after-directory-sync-publishes-empty-file.md): A crash after the sync of a directory gives every site an empty file that nobody saved
 - [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
-- [departed-samba-writers-records-go-to-a-copy](departed-samba-writers-records-go-to-a-copy.md): Two Windows programs' records leave their file when both lose their connections
-- [killed-programs-database-is-restored-without-commits](killed-programs-database-is-restored-without-commits.md): A database in WAL mode that is deleted just as its program is killed can lack commits when it is restored
+- [equal-saves-drop-one-value](equal-saves-drop-one-value.md): Two sites save equal bytes into one file, and one value of an attribute is hidden
+- [far-chmod-refuses-owners-nfs-save](far-chmod-refuses-owners-nfs-save.md): Another site's chmod refuses the owner's save through NFS
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
 - [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
-- [mirror-from-old-disk-keeps-what-source-closed](mirror-from-old-disk-keeps-what-source-closed.md): If the node that runs `import --mirror` is put back from an old disk, later passes can leave open what the source has closed
+- [merged-folders-hide-one-value](merged-folders-hide-one-value.md): Folders that show as one hide one value of an attribute that both have
+- [mirror-at-restored-site-keeps-what-source-closed](mirror-at-restored-site-keeps-what-source-closed.md): If the whole site that runs `import --mirror` is put back from old disks, later passes can leave open what the source has closed
+- [mirror-brings-lost-file-back-in-the-open](mirror-brings-lost-file-back-in-the-open.md): A mirror brings a lost file back where the source no longer has it
+- [mirror-takes-dismissed-loss-for-delete](mirror-takes-dismissed-loss-for-delete.md): A mirror takes a lost file whose record is closed for a deleted one
+- [move-beside-copy-waits-for-absent-vessel](move-beside-copy-waits-for-absent-vessel.md): If a file has a conflict copy, an absent vessel's edit still hides an office's move of it
 - [nfs-listing-of-busy-folder-fails](nfs-listing-of-busy-folder-fails.md): Through NFS, listing a folder failed if a file in it was deleted meanwhile
 - [nfs-listing-skips-and-repeats-names](nfs-listing-skips-and-repeats-names.md): Through NFS, the listing of a busy folder left names out and repeated others
 - [nfs-truncation-counts-as-roots](nfs-truncation-counts-as-roots.md): Emptying a file through NFS counts as root's doing, so `restore --by USER` undoes nothing and succeeds
@@ -48,19 +52,25 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [opened-database-lands-without-its-log](opened-database-lands-without-its-log.md): A database that is opened while its log is on its way lacks commits at other sites until it has crossed again
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
 - [pause-hides-new-file-until-saved](pause-hides-new-file-until-saved.md): After a pause, a file that was only created has no name until it is saved
-- [private-work-is-not-moved-out](private-work-is-not-moved-out.md): `restore --at` can move a folder out of a private one, with a new file in it that is still open
-- [restore-to-a-time-leaves-out-renamed-open-log](restore-to-a-time-leaves-out-renamed-open-log.md): `restore --at` leaves out a new file that stayed open while it was renamed and deleted
-- [resumed-samba-rewrite-mixes-two-versions](resumed-samba-rewrite-mixes-two-versions.md): A rewrite that is resumed after a lost connection mixes two versions
+- [primary-commits-save-that-its-bucket-has-lost](primary-commits-save-that-its-bucket-has-lost.md): The primary calls a save committed whose bytes its bucket had lost before
+- [rename-during-pause-parts-file-from-its-save](rename-during-pause-parts-file-from-its-save.md): A rename during a pause parts a file from its save
+- [rescued-backup-gets-next-backups-bytes](rescued-backup-gets-next-backups-bytes.md): A backup that is renamed to keep it gets the bytes of another site's next backup
+- [restore-leaves-attributes-copy](restore-leaves-attributes-copy.md): `restore --at` leaves a later conflict copy of an attribute
+- [restore-leaves-out-young-links-and-empty-files](restore-leaves-out-young-links-and-empty-files.md): A restore leaves out young links and empty files in silence
+- [samba-close-behind-read-undoes-save](samba-close-behind-read-undoes-save.md): A Samba close behind a read undoes the save
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
+- [samba-old-connection-undoes-later-save](samba-old-connection-undoes-later-save.md): An old Samba connection undoes a later save
+- [samba-save-after-lost-connection-gets-the-halfs-bytes](samba-save-after-lost-connection-gets-the-halfs-bytes.md): A Samba client's next save gets the bytes of the half that it had abandoned
+- [samba-write-lands-on-its-own-earlier-write](samba-write-lands-on-its-own-earlier-write.md): A Samba client's write lands on its own earlier write
 - [saved-copy-lets-old-copy-into-the-name](saved-copy-lets-old-copy-into-the-name.md): If a new conflict copy is saved again, an old one can show under the file's name while a newer version is on its way
+- [skipped-move-still-deletes-its-target](skipped-move-still-deletes-its-target.md): A move that is skipped still deletes the file that it was to replace
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
+- [streams-copy-empties-another-stream](streams-copy-empties-another-stream.md): A stream's conflict copy takes the room that another stream's save needs
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
-- [twice-saved-temporary-files-revive-old-deletes](twice-saved-temporary-files-revive-old-deletes.md): If a job keeps saving temporary files twice and removing them, `restore` of their folder also brings back older deletes
-- [two-sites-set-one-attribute](two-sites-set-one-attribute.md): Two sites set one attribute or stream, and one value is dropped
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (832)
+## Fixed (850)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -159,15 +169,18 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [console-calls-backlog-nothing](console-calls-backlog-nothing.md): The console said "nothing" of files that were on their way
 - [console-key-to-local-user](console-key-to-local-user.md): A local user could take the console's key
 - [console-page-goes-stale-or-leads-nowhere](console-page-goes-stale-or-leads-nowhere.md): A page stopped changing, and a badge or a refusal did not lead to its file
+- [copied-log-goes-into-another-sites-database](copied-log-goes-into-another-sites-database.md): A log that is copied in goes into another site's database
 - [copy-moved-over-file-leaves-that-name-missing](copy-moved-over-file-leaves-that-name-missing.md): A file that a conflict copy had replaced was missing
 - [copy-of-a-copy-has-no-record](copy-of-a-copy-has-no-record.md): A file had a conflict copy's name, and no conflict listed it
 - [copying-to-a-backup-passes-for-reading](copying-to-a-backup-passes-for-reading.md): An editor that copies the file to a backup overwrites an unseen version without a trace
 - [crash-after-delete-and-create-leaves-no-file](crash-after-delete-and-create-leaves-no-file.md): A crash in a save by delete and create leaves no file
+- [crash-brings-rotated-log-back-over-its-successor](crash-brings-rotated-log-back-over-its-successor.md): If a node crashes just after a log is rotated, and the new one was not opened to append, both names have the old lines
 - [crash-brings-rotated-log-back](crash-brings-rotated-log-back.md): After a crash during `logrotate`, the old lines were under both names
 - [crash-copies-log-into-conflict-copy](crash-copies-log-into-conflict-copy.md): After a crash, a database's log was copied into its conflict copy
 - [crash-in-rewrite-drops-confirmed-attribute](crash-in-rewrite-drops-confirmed-attribute.md): A crash during a rewrite dropped an extended attribute that had been confirmed
 - [crash-swaps-file-and-copy](crash-swaps-file-and-copy.md): After a crash in a stale editor's save, a file and its copy change places
 - [crash-undoes-confirmed-delete](crash-undoes-confirmed-delete.md): A crash undid a synced delete if the name was then made again within 2 s
+- [crash-undoes-synced-removals](crash-undoes-synced-removals.md): A crash undoes a synced delete if its successor was open already, or is durable in part
 - [crossed-links-close-each-other-beside-twins](crossed-links-close-each-other-beside-twins.md): The copy of a site that stays gets no link after its twin is switched off
 - [cut-off-node-copies-to-old-end](cut-off-node-copies-to-old-end.md): On a node that was cut off, one `copy_file_range` stopped at the file's old end
 - [cut-off-node-maps-old-version](cut-off-node-maps-old-version.md): A mapping on a running node that had no lease showed an old version
@@ -201,6 +214,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [delivery-sends-everything-through-paused-link](delivery-sends-everything-through-paused-link.md): Superseded nodes send everything through a paused link
 - [delivery-waits-at-site-without-majority](delivery-waits-at-site-without-majority.md): A delivery waited at a node that had no majority
 - [delivery-waits-for-silent-receiver](delivery-waits-for-silent-receiver.md): A delivery waited five minutes for a receiver that had fallen silent
+- [departed-samba-writers-records-go-to-a-copy](departed-samba-writers-records-go-to-a-copy.md): Two Windows programs' records leave their file when both lose their connections
 - [deputy-on-another-node-leaves-no-copy](deputy-on-another-node-leaves-no-copy.md): A stale editor left no copy if other processes took unusual steps of its save
 - [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
 - [disk-without-inodes-raises-no-alarm](disk-without-inodes-raises-no-alarm.md): A disk that has no inodes left raises no alarm
@@ -256,6 +270,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [full-disk-fails-a-reader](full-disk-fails-a-reader.md): A reader got the error of another program's mapping
 - [full-disk-lets-half-a-temporary-take-vacated-name](full-disk-lets-half-a-temporary-take-vacated-name.md): On a full disk, `mv --backup` gave half a file the name
 - [full-disk-loses-wal-commits](full-disk-loses-wal-commits.md): A reader on a full disk undid a database's commits
+- [full-disk-refuses-a-logs-rotation](full-disk-refuses-a-logs-rotation.md): On a full disk, rotating an open log fails
 - [full-primary-stops-all-sharing](full-primary-stops-all-sharing.md): A full disk at the primary stopped the other sites from sharing
 - [git-broken-by-conflict-copy](git-broken-by-conflict-copy.md): A conflict copy of a branch broke git at every site
 - [glance-and-closed-flag-pass-for-reading](glance-and-closed-flag-pass-for-reading.md): A stale editor that first patched the header through another open saved with no copy or record
@@ -323,9 +338,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [killed-node-maps-old-version](killed-node-maps-old-version.md): A mapping of an open file showed an old version for good once its node had died
 - [killed-node-never-dies](killed-node-never-dies.md): A node that was killed never finished dying, and its mount hung
 - [killed-node-sends-old-version](killed-node-sends-old-version.md): `sendfile` on a node that is killed sends an old version
+- [killed-programs-database-is-restored-without-commits](killed-programs-database-is-restored-without-commits.md): A database in WAL mode that is deleted just as its program is killed can lack commits when it is restored
 - [killed-reader-waits-behind-mapping](killed-reader-waits-behind-mapping.md): A reader could not be killed while a mapping of its file waited for a silent node
 - [killed-reader-waits-for-silent-node](killed-reader-waits-for-silent-node.md): A program that waited for bytes which only a silent node might have could not be killed
 - [known-damage-is-invisible](known-damage-is-invisible.md): Known damage showed in nothing that can be monitored
+- [labs-error-prints-escaped-newlines](labs-error-prints-escaped-newlines.md): The lab's errors of several lines were garbled
 - [large-files-deadlock-for-room](large-files-deadlock-for-room.md): Two large files each took half of the room, and all incoming work stopped
 - [large-forks-stall-large-attributes](large-forks-stall-large-attributes.md): One user's copies of a file with large attributes stalled saves of other files with large attributes
 - [large-forks-stall-site](large-forks-stall-site.md): One user's copies of a file with large attributes stalled everybody's saves
@@ -400,6 +417,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [mirror-closes-another-sites-conflict-copy](mirror-closes-another-sites-conflict-copy.md): A mirror closes another site's conflict copy
 - [mirror-closes-moved-file-that-both-edited](mirror-closes-moved-file-that-both-edited.md): A mirror closes a moved file that both sides have edited
 - [mirror-empties-tree-for-disk-with-lost-and-found](mirror-empties-tree-for-disk-with-lost-and-found.md): A wrong disk with `lost+found` emptied the mirrored tree
+- [mirror-from-old-disk-keeps-what-source-closed](mirror-from-old-disk-keeps-what-source-closed.md): If the node that runs `import --mirror` is put back from an old disk, later passes can leave open what the source has closed
 - [mirror-locks-team-out-of-its-folder](mirror-locks-team-out-of-its-folder.md): A mirror locks a team out of its folder
 - [mirror-moves-database-from-its-log](mirror-moves-database-from-its-log.md): A mirror moved an open database away from its log
 - [mirror-moves-secrets-to-folders-owner](mirror-moves-secrets-to-folders-owner.md): A mirror shows a folder's owner what was deleted before they could reach it
@@ -532,6 +550,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [power-cut-forgets-samba-editor](power-cut-forgets-samba-editor.md): After a lone node's power cut, a stale editor behind Samba leaves no copy
 - [power-cut-while-a-node-joins-forks-the-site](power-cut-while-a-node-joins-forks-the-site.md): A power cut while a node joined forked the site
 - [previews-keep-what-should-be-gone](previews-keep-what-should-be-gone.md): With previews, a site kept a save or a copy that the simulator expected to be gone
+- [private-work-is-not-moved-out](private-work-is-not-moved-out.md): `restore --at` can move a folder out of a private one, with a new file in it that is still open
 - [program-starts-beside-writer-on-another-node](program-starts-beside-writer-on-another-node.md): A program can be started while another node has its file open for writing
 - [program-that-copies-its-database-sends-live-log](program-that-copies-its-database-sends-live-log.md): A program that copies its own database sends its live log to other sites
 - [quarantine-merges-two-projects](quarantine-merges-two-projects.md): Two closed projects' folders of one name merge in `Quarantine/`
@@ -657,6 +676,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-splices-file-that-workstation-writes](restore-splices-file-that-workstation-writes.md): A restore between a workstation's writes through NFS splices two versions
 - [restore-swaps-locked-database](restore-swaps-locked-database.md): `restore --version` replaced a database in the middle of a transaction
 - [restore-to-a-time-leaves-out-open-log](restore-to-a-time-leaves-out-open-log.md): `restore --at` leaves out, in silence, a log that was open then and has been deleted
+- [restore-to-a-time-leaves-out-renamed-open-log](restore-to-a-time-leaves-out-renamed-open-log.md): `restore --at` leaves out a new file that stayed open while it was renamed and deleted
 - [restored-bucket-node-starts-in-outage](restored-bucket-node-starts-in-outage.md): A node that was restored while its bucket was down lost old files
 - [restored-folder-brings-back-stale-log](restored-folder-brings-back-stale-log.md): Restoring a deleted folder brought an old log back with its newer database
 - [restored-folder-loses-its-quota](restored-folder-loses-its-quota.md): A restored folder had lost its quota
@@ -680,9 +700,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-repeats-unheard-draft](restored-site-repeats-unheard-draft.md): A restored site that could not learn of its past brought a deleted file back, unnoticed
 - [restored-site-shows-one-version-thrice](restored-site-shows-one-version-thrice.md): A restored site listed a conflict copy that it could not find again
 - [restored-site-waits-for-nothing](restored-site-waits-for-nothing.md): `hawser wait` at a restored site returned while it showed the backup's tree
+- [resumed-samba-rewrite-mixes-two-versions](resumed-samba-rewrite-mixes-two-versions.md): A rewrite that is resumed after a lost connection mixes two versions
 - [retired-site-confirms-saves](retired-site-confirms-saves.md): A retired site went on confirming saves that reached nobody
 - [retired-sites-bundle-brings-no-missing-save](retired-sites-bundle-brings-no-missing-save.md): A bundle that comes after its vessel's retirement does not bring back a missing save
 - [retired-sites-missing-save-has-no-record](retired-sites-missing-save-has-no-record.md): No record said that a retired site's save was missing
+- [retiring-absent-site-skips-the-bucket](retiring-absent-site-skips-the-bucket.md): Retiring an absent site skips the bucket if any file is incoming
 - [retiring-after-wait-loses-relayed-file](retiring-after-wait-loses-relayed-file.md): Retiring a site after `hawser wait` lost a file that it held for another
 - [retiring-again-gives-up-known-history](retiring-again-gives-up-known-history.md): Retiring a site again after its link broke gives up its history
 - [retiring-at-another-node-gives-up-history](retiring-at-another-node-gives-up-history.md): Repeating a refused retirement at another node gives the site's history up
@@ -690,10 +712,12 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [retiring-deletes-renamed-file](retiring-deletes-renamed-file.md): Retiring a site deleted a file that it had edited and renamed over another
 - [retiring-drops-only-sound-copy](retiring-drops-only-sound-copy.md): Retiring a site drops the only sound copy of a file
 - [retiring-drops-only-sound-old-version](retiring-drops-only-sound-old-version.md): Retiring a site drops the only sound copy of a deleted file
+- [retiring-drops-version-that-site-only-fetched](retiring-drops-version-that-site-only-fetched.md): Retiring an absent site dropped the last copy of an old version that another site had saved
 - [retiring-is-refused-for-versions-site-never-had](retiring-is-refused-for-versions-site-never-had.md): An absent site could not be retired because of versions that it never had
 - [retiring-is-refused-with-nothing-to-lose](retiring-is-refused-with-nothing-to-lose.md): Retiring a lost site is refused although nothing would leave with it
 - [retiring-overlooks-object-lost-from-bucket](retiring-overlooks-object-lost-from-bucket.md): A site retired with the only copy of what the primary's bucket had lost
 - [retiring-reads-bucket-chunk-by-chunk](retiring-reads-bucket-chunk-by-chunk.md): A retirement read a bucket one chunk at a time
+- [retiring-takes-word-of-third-sites-bucket](retiring-takes-word-of-third-sites-bucket.md): A retirement takes the word of a third site's bucket
 - [retried-save-leaves-needless-copy](retried-save-leaves-needless-copy.md): A save by delete and create that is tried again after a crash leaves a needless copy
 - [return-to-removed-directory-stalls-saves](return-to-removed-directory-stalls-saves.md): A vessel's return to a removed directory stalled the office's saves
 - [returning-node-bars-recovered-site](returning-node-bars-recovered-site.md): A node that a recovered site never knew stopped it for good
@@ -748,6 +772,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [second-lone-disk-runs-as-twin](second-lone-disk-runs-as-twin.md): A disk from a site's second time with one node ran as a twin
 - [second-node-founds-twin-site-and-deletes-saves](second-node-founds-twin-site-and-deletes-saves.md): A second node founded its site again, and had unsent saves deleted
 - [second-renumbering-makes-needless-copy](second-renumbering-makes-needless-copy.md): A second renumbering beside an editor that made the first leaves a needless copy
+- [second-retirement-drops-first-sites-history](second-retirement-drops-first-sites-history.md): A second retirement dropped the history that the first had relied on
 - [second-settling-discards-unlisted-save](second-settling-discards-unlisted-save.md): Settling a second conflict discards a save that was never listed
 - [second-takeover-leaves-two-primaries](second-takeover-leaves-two-primaries.md): A second takeover left two primaries
 - [second-writer-lets-refused-rewrite-through](second-writer-lets-refused-rewrite-through.md): With two descriptors on a file, a rewrite that the full disk had refused took the name
@@ -789,6 +814,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [slow-stale-delete-and-create-leaves-no-copy](slow-stale-delete-and-create-leaves-no-copy.md): A stale editor that is slow between a delete and a create leaves the unseen version only in the history
 - [slow-stale-editor-leaves-no-copy](slow-stale-editor-leaves-no-copy.md): A stale editor that is slow between its renames leaves the unseen version only in its backup
 - [slow-sweep-refuses-save](slow-sweep-refuses-save.md): A full disk refused a save while room was on its way back
+- [slow-transaction-is-refused-on-full-site](slow-transaction-is-refused-on-full-site.md): On a full site, a slow transaction was refused where a quick one was kept
 - [smb-big-directory](smb-big-directory.md): A folder of 100,000 files cannot be listed through Samba
 - [sound-mount-is-called-unmounted](sound-mount-is-called-unmounted.md): A working mount was called unmounted
 - [sparse-file-stops-rescue](sparse-file-stops-rescue.md): A sparse file filled the disk that a rescue wrote to
@@ -845,12 +871,14 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tried-backup-takes-live-nodes-locks](tried-backup-takes-live-nodes-locks.md): A copy of a node's disk that is started beside the live site passes for that node, and takes its locks
 - [truncation-on-own-node-reads-as-zeros](truncation-on-own-node-reads-as-zeros.md): A read during a truncation on the same node gave zeros
 - [twice-renamed-save-leaves-name-missing](twice-renamed-save-leaves-name-missing.md): After `rsync --delay-updates`, other sites had no file until the new bytes came
+- [twice-saved-temporary-files-revive-old-deletes](twice-saved-temporary-files-revive-old-deletes.md): If a job keeps saving temporary files twice and removing them, `restore` of their folder also brings back older deletes
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
 - [two-cuts-leave-leader-without-uplink](two-cuts-leave-leader-without-uplink.md): A leader without an uplink kept the lead while its two neighbours were cut from each other
 - [two-joins-at-once-found-two-sites](two-joins-at-once-found-two-sites.md): Two joins at once each founded the site
 - [two-makers-of-a-file-leave-a-mixture](two-makers-of-a-file-leave-a-mixture.md): Two nodes that each made a report left a mixture of the two
 - [two-nfs-users-commits-finish-nothing](two-nfs-users-commits-finish-nothing.md): Through NFS, a file that two users had both synced stayed at its site
 - [two-old-disks-outvote-a-later-node](two-old-disks-outvote-a-later-node.md): Two old disks outvoted a node that had joined later
+- [two-sites-set-one-attribute](two-sites-set-one-attribute.md): Two sites set one attribute or stream, and one value was dropped
 - [two-users-pushes-break-repository](two-users-pushes-break-repository.md): Two users' pushes at two sites broke a shared git repository
 - [unknown-name-listens-on-all-addresses](unknown-name-listens-on-all-addresses.md): A node whose name is unknown, or means loopback, listens on all addresses
 - [unlock-skips-mapped-pages](unlock-skips-mapped-pages.md): Giving up a lock did not save what was stored through a mapping

@@ -168,7 +168,7 @@ A whole run at 16dee58c met a load of 300 to 650, and was stopped in the fleet t
 | Short seed 2, "a client's call has not returned" | Every call had returned. Three clients were still in a row of up to 40 commits, which does not look at the clock, when the fleet was taken down |
 | 17 seeds of the simulator, `Terminates` | The limit of 120 s |
 | `editors::an_editor_that_reloads_makes_no_conflict` | Probably [another thread's new file](other-threads-file-turns-reload-into-conflict.md), which is fixed |
-| `databases::commits_that_a_full_site_cannot_save_yet_…` | **Not traced** |
+| `databases::commits_that_a_full_site_cannot_save_yet_…` | Probably [a slow transaction](slow-transaction-is-refused-on-full-site.md), which is fixed |
 
 In the next whole run, the simulator's seed 1754 passed its limit of 120 s. Looking for deleted files decoded a record once for each pair of its forks, and the simulator has done so at every step since dfa62a6f.
 The record is now read once for each fork. Alone, the seed took 55 s before, and 11 s after.
@@ -182,3 +182,11 @@ The record is now read once for each fork. Alone, the seed took 55 s before, and
 | cc4b0f14, on a quiet machine | Three failed, and are now known failures: [a race in a restore](private-work-is-not-moved-out.md), and [two listings through NFS](nfs-listing-of-busy-folder-fails.md) |
 
 The short seeds and the fleet tests passed in all three. The new stories were played about three to nine times each, and not twenty.
+
+## Since 58dd9710
+
+A whole run at 58dd9710 failed by [a slow transaction on a full site](slow-transaction-is-refused-on-full-site.md).
+
+In the next, `open-log-lost-on-clean-stop` could not be tried: its node stopped cleanly 0.2 s after its restart, which is when the script signals its logger.
+The first stop ends that logger, so we infer that its process id had gone to the new node. `kill` in `lib.sh` spares only other scripts' processes.
+The script now signals only a job that still runs. That was not shown at will, and other scripts were not searched for the same mistake.
