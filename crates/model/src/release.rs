@@ -54,7 +54,7 @@ pub struct Release {
 impl Release {
     /// This program. Those before level 2 cannot negotiate.
     pub const THIS: Self = Self {
-        highest: Level(4),
+        highest: Level(5),
         lowest: Level(2),
         version: [
             number(env!("CARGO_PKG_VERSION_MAJOR")),
