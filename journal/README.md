@@ -97,6 +97,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 
 - [The metadata store](metadata-store.md)
 - [The content store: a tree of chunks for each file, in packs](content-store.md)
+- ["Has the bytes" needs proof](proof.md)
 - [Content in an S3 cluster](content-in-s3.md)
 - [Who may delete from a bucket](bucket-owner.md)
 - [Large files at the speed of the disk](large-files.md)

@@ -594,3 +594,9 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 | f5231b95 | `pause-drops-unsynced-commits` | As strict | The same five ways by default. `WAYS` only lets a new script play a sixth. Nothing else exports it, though a value in the caller's environment would narrow the test |
 
 `open-log-lost-on-clean-stop` now signals its logger only if that still runs. Its workload and check are unchanged. **No verdict.**
+
+## With the proof of bytes
+
+| Test | Change | Verdict |
+|---|---|---|
+| `mirror-takes-lost-file-for-deleted`, `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence` | They need a save that is lost whole, and got it from one bad sector, which was a bug. The pack now loses all from that sector on. Stories and verdicts are unchanged | Awaits a verdict |

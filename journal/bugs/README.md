@@ -28,10 +28,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (39)
+## Open, and not reached (36)
 
-- [backup-forgets-damaged-history-after-restart](backup-forgets-damaged-history-after-restart.md): A backup is silent on damaged history after a second restart
-- [bad-sector-hides-whole-of-last-save](bad-sector-hides-whole-of-last-save.md): One bad sector hides the whole of a recent save
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
 - [crash-after-directory-sync-publishes-empty-file](crash-after-directory-sync-publishes-empty-file.md): A crash after the sync of a directory gives every site an empty file that nobody saved
@@ -39,7 +37,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [equal-saves-drop-one-value](equal-saves-drop-one-value.md): Two sites save equal bytes into one file, and one value of an attribute is hidden
 - [far-chmod-refuses-owners-nfs-save](far-chmod-refuses-owners-nfs-save.md): Another site's chmod refuses the owner's save through NFS
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
-- [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
 - [merged-folders-hide-one-value](merged-folders-hide-one-value.md): Folders that show as one hide one value of an attribute that both have
 - [mirror-at-restored-site-keeps-what-source-closed](mirror-at-restored-site-keeps-what-source-closed.md): If the whole site that runs `import --mirror` is put back from old disks, later passes can leave open what the source has closed
 - [mirror-brings-lost-file-back-in-the-open](mirror-brings-lost-file-back-in-the-open.md): A mirror brings a lost file back where the source no longer has it
@@ -70,7 +67,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (850)
+## Fixed (853)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -98,6 +95,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [background-step-publishes-half-its-jobs-output](background-step-publishes-half-its-jobs-output.md): A job's background step sent half of the job's output to other sites
 - [backup-drops-history-in-a-short-cut](backup-drops-history-in-a-short-cut.md): A short cut made a backup leave out history in silence
 - [backup-fails-for-ever-after-lost-save](backup-fails-for-ever-after-lost-save.md): After one lost save, every backup failed
+- [backup-forgets-damaged-history-after-restart](backup-forgets-damaged-history-after-restart.md): A backup is silent on damaged history after a second restart
 - [backup-from-before-a-restore-splits-site](backup-from-before-a-restore-splits-site.md): A node's backup from before a restore kept its own tree
 - [backup-gives-half-a-rewrite-the-name](backup-gives-half-a-rewrite-the-name.md): A backup gave back half a rewrite in place of the saved file
 - [backup-leaves-out-damaged-history-in-silence](backup-leaves-out-damaged-history-in-silence.md): A backup left out a damaged deleted file without a word
@@ -111,6 +109,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [backup-restored-in-place-commits-missing-bytes](backup-restored-in-place-commits-missing-bytes.md): A backup of a running node that is restored in place calls files committed that have no bytes
 - [backup-restores-database-apart-from-its-log](backup-restores-database-apart-from-its-log.md): A database restored by another spelling lacks its last commits
 - [backup-restores-database-without-its-log](backup-restores-database-without-its-log.md): A database that was restored by its path lacked its commits
+- [bad-sector-hides-whole-of-last-save](bad-sector-hides-whole-of-last-save.md): One bad sector hides the whole of a recent save
 - [bad-sector-stops-node](bad-sector-stops-node.md): One sector of a pack that could not be read kept a node from starting
 - [blank-sector-passes-for-torn-write](blank-sector-passes-for-torn-write.md): A lone node took a blank sector at the end of its log for a write that was cut short
 - [broken-recreation-undoes-earlier-save](broken-recreation-undoes-earlier-save.md): A refused save by delete and create put back an older version than the one it had deleted
@@ -401,6 +400,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [mapping-undoes-synced-writes](mapping-undoes-synced-writes.md): A mapping undid another program's synced writes
 - [mapping-undoes-time-that-was-set](mapping-undoes-time-that-was-set.md): A time that is set while a file is mapped for writing is lost
 - [member-passes-on-revoked-entries](member-passes-on-revoked-entries.md): A site that has not heard of a revocation lets the thief's changes in
+- [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
 - [merge-gives-locked-name-to-changed-file](merge-gives-locked-name-to-changed-file.md): A locked file lost its name to a file of a directory that merged with its own
 - [merge-parts-locked-database-from-its-log](merge-parts-locked-database-from-its-log.md): A merge of directories parted a locked database from its log
 - [merged-directory-takes-others-default-list](merged-directory-takes-others-default-list.md): Directories with different default access lists merged

@@ -42,7 +42,7 @@ impl Store {
         let (mut bad, mut opened) = (Vec::new(), HashSet::new());
         let mut stack = Vec::from_iter((content != Content::EMPTY).then(|| Child::from(content)));
         while let Some(child @ Child { id, size }) = stack.pop() {
-            let is_sound = match self.locate(id)? {
+            let is_sound = match self.find(id)? {
                 _ if list::zeros(id).is_some() => self.node_once(child).map(|_| true)?,
                 None => false,
                 Some(location) if is_trusted(location) => true,
@@ -94,11 +94,6 @@ impl Store {
                 && self.is_sound_chunk(chunk).unwrap_or(false)
         };
         all_but(&chunks, READERS, &is_sound)
-    }
-
-    /// Whether the start has found only a part of this list, so that it is not stored.
-    pub fn was_found_broken(&self, id: BlobId) -> bool {
-        self.0.packs.orphans.lock().contains(&id)
     }
 
     /// Whether any blob of `content` is known to be damaged. It reads no chunk but a root.

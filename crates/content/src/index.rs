@@ -6,6 +6,7 @@
 
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use fjall::config::{CompressionPolicy, PartitioningPolicy};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
@@ -18,6 +19,8 @@ use crate::record::{Location, Position};
 
 /// Shorter than any blob's name.
 const CHECKPOINT_KEY: &[u8] = b"checkpoint";
+/// Before the name of a [remnant](crate::remnants).
+const REMNANT_PREFIX: &[u8] = b"remnant of";
 const CACHE_BYTES: u64 = 32 << 20;
 const MEMTABLE_BYTES: u64 = 8 << 20;
 const JOURNAL_BYTES: u64 = 64 << 20;
@@ -26,6 +29,7 @@ pub struct Index {
     _undertaker: Undertaker,
     blobs: Keyspace,
     database: Database,
+    has_remnants: AtomicBool,
 }
 
 impl Index {
@@ -46,7 +50,8 @@ impl Index {
                 .data_block_compression_policy(CompressionPolicy::disabled())
         };
         let blobs = database.keyspace("blobs", options)?;
-        Ok(Self { _undertaker: Undertaker::start(&blobs)?, blobs, database })
+        let has_remnants = blobs.prefix(REMNANT_PREFIX).next().is_some().into();
+        Ok(Self { _undertaker: Undertaker::start(&blobs)?, blobs, database, has_remnants })
     }
 
     pub fn get(&self, id: BlobId) -> fjall::Result<Option<Location>> {
@@ -86,6 +91,49 @@ impl Index {
         batch.commit()
     }
 
+    pub fn has_remnants(&self) -> bool {
+        self.has_remnants.load(Ordering::Relaxed)
+    }
+
+    pub fn remnant(&self, id: BlobId) -> fjall::Result<Option<Location>> {
+        self.blobs.get(remnant_key(id))?.map(|value| decode(&value)).transpose()
+    }
+
+    pub fn remnants(&self) -> fjall::Result<Vec<(BlobId, Location)>> {
+        let mut remnants = Vec::new();
+        for entry in self.blobs.prefix(REMNANT_PREFIX) {
+            let (key, value) = entry.into_inner()?;
+            if let Ok(id) = key[REMNANT_PREFIX.len()..].try_into() {
+                remnants.push((BlobId(id), decode(&value)?));
+            }
+        }
+        Ok(remnants)
+    }
+
+    pub fn add_remnant(&self, id: BlobId, location: Location) -> fjall::Result<()> {
+        self.has_remnants.store(true, Ordering::Relaxed);
+        self.blobs.insert(remnant_key(id), codec::encode(&location))
+    }
+
+    /// Adds entries for both, atomically. Only those that are `lost` are remnants afterwards.
+    pub fn salvage(&self, lists: &[(BlobId, Location)], lost: &[(BlobId, Location)]) -> fjall::Result<()> {
+        let mut batch = self.database.batch();
+        for (id, location) in lists.iter().chain(lost) {
+            batch.insert(&self.blobs, id.0, codec::encode(location));
+        }
+        lists.iter().for_each(|(id, _)| batch.remove(&self.blobs, remnant_key(*id)));
+        lost.iter().for_each(|(id, at)| batch.insert(&self.blobs, remnant_key(*id), codec::encode(at)));
+        batch.commit()
+    }
+
+    pub fn forget_remnants(&self, ids: &[BlobId]) -> fjall::Result<()> {
+        let mut batch = self.database.batch();
+        ids.iter().for_each(|id| batch.remove(&self.blobs, remnant_key(*id)));
+        batch.commit()?;
+        self.has_remnants.store(self.blobs.prefix(REMNANT_PREFIX).next().is_some(), Ordering::Relaxed);
+        Ok(())
+    }
+
     /// Makes the index durable, as it must be before a pack that it used to point to is deleted.
     pub fn persist(&self) -> fjall::Result<()> {
         self.database.persist(PersistMode::SyncData)
@@ -111,6 +159,10 @@ impl Index {
         }
         Ok(page)
     }
+}
+
+fn remnant_key(id: BlobId) -> Vec<u8> {
+    [REMNANT_PREFIX, &id.0].concat()
 }
 
 fn decode<T: DeserializeOwned>(value: &[u8]) -> fjall::Result<T> {

@@ -43,6 +43,7 @@ mod read;
 mod reclaim;
 mod record;
 mod recover;
+mod remnants;
 mod remote;
 mod reserve;
 mod scrub;

@@ -30,8 +30,6 @@ pub struct Packs {
     unread: RwLock<BTreeSet<PackId>>,
     /// Has some of those that exist.
     pub remote: Option<Remote>,
-    /// The lists that this run has found in the packs, and left out of the index for lack of a child.
-    pub orphans: Mutex<BTreeSet<BlobId>>,
     /// Held while a pack is moved to the bucket, or deleted.
     moving: Mutex<()>,
     /// Held while a piece is read, so that a spinning disk does not seek between several.
@@ -103,7 +101,6 @@ impl Packs {
         let end = Position { pack: PackId(last.0 + 1), offset: 0 };
         Ok(Self {
             remote: remote.map(|options| Remote::new(options, layout.clone(), stubs)).transpose()?,
-            orphans: Mutex::default(),
             moving: Mutex::default(),
             layout,
             passing: Mutex::default(),
@@ -267,9 +264,12 @@ impl Packs {
 
     fn read_with(
         &self,
-        Location { at, bytes, .. }: Location,
+        location @ Location { at, bytes, .. }: Location,
         fetch: impl FnOnce(&Remote, Range<u64>) -> Option<Vec<u8>>,
     ) -> io::Result<Option<Blob>> {
+        if location.is_nowhere() {
+            return Ok(None);
+        }
         let local = if self.is_remote(at.pack) { None } else { self.read_file(at, bytes)? };
         // Asked again, since the pack may have moved just then.
         let range = u64::from(at.offset)..u64::from(at.offset) + u64::from(bytes);

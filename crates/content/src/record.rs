@@ -42,6 +42,15 @@ impl Location {
     pub fn of(blob: &Blob, at: Position) -> Self {
         Self { at, bytes: length(blob), level: blob.level }
     }
+
+    /// For a blob that belongs with this one, and of which no record has been found.
+    pub fn nowhere(self) -> Self {
+        Self { bytes: 0, ..self }
+    }
+
+    pub fn is_nowhere(self) -> bool {
+        self.bytes == 0
+    }
 }
 
 pub fn length(blob: &Blob) -> u32 {

@@ -1,6 +1,6 @@
 //! Bringing the index up to date with the packs: after a crash, or from nothing after damage.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -68,9 +68,8 @@ impl Mended {
         });
         let packs = Packs::open(layout, pack_bytes, used, remote)?;
         packs.remote.iter().filter(|_| knows_all).for_each(Remote::note_all_known);
-        let caught_up = opened.and_then(|(checkpoint, index)| {
-            catch_up(&index, &packs, checkpoint, Start::Checkpoint).map(|()| index)
-        });
+        let caught_up =
+            opened.and_then(|(checkpoint, index)| catch_up(&index, &packs, checkpoint).map(|()| index));
         let index = match caught_up {
             Ok(index) => index,
             Err(Error::Full) => return Err(Error::Full),
@@ -186,45 +185,33 @@ fn rebuild(dir: &Path, packs: &Packs, cause: &Error) -> Result<Index> {
     unless_missing(fs::remove_dir_all(&unfinished))?;
     unless_missing(rename(dir, &unfinished).and_then(|()| fs::remove_dir_all(&unfinished)))?;
     let index = Index::open(&unfinished)?;
-    catch_up(&index, packs, Position::default(), Start::Nothing)?;
+    catch_up(&index, packs, Position::default())?;
     index.persist()?;
     drop(index);
     rename(&unfinished, dir)?;
     open_existing(dir)
 }
 
-/// What the index had before it caught up.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Start {
-    /// All but the last writes, of which a disk that loses power may keep a later and drop an earlier one.
-    Checkpoint,
-    /// Nothing, so a record that cannot be read has probably rotted.
-    Nothing,
-}
-
-/// Indexes every sound record from `checkpoint` on, except a list that lacks a child.
-///
-/// From nothing, a stretch that cannot be read is taken to hold the blob that its header names, and the missing
-/// chunks of any list that has a record beside it. They then count as damaged, and the rest of the file stays.
+/// Indexes every sound record from `checkpoint` on. A list that lacks a child becomes a [remnant](crate::remnants), and
+/// so does the blob that the header of an unreadable stretch names.
 ///
 /// A read error may pass. So the packs whose records were left out for one are kept, and scanned again the next time.
-fn catch_up(index: &Index, packs: &Packs, checkpoint: Position, start: Start) -> Result<()> {
+fn catch_up(index: &Index, packs: &Packs, checkpoint: Position) -> Result<()> {
     let end = packs.end();
-    let (mut lists, mut gaps) = (Vec::<(BlobId, Location)>::new(), HashMap::new());
+    let (mut lists, mut gaps) = (Vec::<(BlobId, Location)>::new(), Vec::new());
     let (mut unread, mut is_scanning_again) = (BTreeSet::new(), false);
     for pack in packs.list().into_iter().filter(|&pack| pack >= checkpoint.pack || packs.is_unread(pack)) {
         let beginning = Position { pack, offset: 0 };
         let from = if packs.is_unread(pack) { beginning } else { beginning.max(checkpoint) };
         is_scanning_again |= packs.is_unread(pack);
         let (records, is_whole) = packs.scan(from)?;
+        let records = records.filter(|(_, blob)| !blob.is_stand_in());
         let records = Vec::from_iter(records.map(|(location, blob)| (blob.id, location)));
         if !is_whole {
             tracing::warn!(pack = pack.0, "part of a pack cannot be read; check the disk or bucket");
             unread.insert(pack);
         }
-        if start == Start::Nothing {
-            gaps.extend(beside_gaps(from, &records, packs.length(pack)?));
-        }
+        gaps.extend(gaps_between(from, &records, packs.length(pack)?));
         let (chunks, more): (Vec<_>, Vec<_>) = records.into_iter().partition(|(_, at)| at.level == 0);
         index.insert(&chunks, None)?;
         lists.extend(more);
@@ -237,22 +224,12 @@ fn catch_up(index: &Index, packs: &Packs, checkpoint: Position, start: Start) ->
             list.children().iter().map(|child| child.id).filter(|&id| list::zeros(id).is_none()).collect(),
         ))
     };
-    let sound = HashSet::<BlobId>::from_iter(lists.iter().map(|(id, _)| *id).filter(|_| !gaps.is_empty()));
-    for &gap in gaps.values() {
+    // Before the lists, which may have a better record of the same blob.
+    for gap in gaps {
         if let Some((id, level)) = packs.claim_at(gap)?
-            && !sound.contains(&id)
             && index.get(id)?.is_none()
         {
-            index.insert(&[(id, Location { level, ..gap })], None)?;
-        }
-    }
-    for &(id, location) in lists.iter().filter(|(_, location)| location.level == 1 && !gaps.is_empty()) {
-        let chunks = children(location)?.unwrap_or_default();
-        let Some(&gap) = chunks.iter().chain([&id]).find_map(|id| gaps.get(id)) else { continue };
-        for chunk in chunks {
-            if index.get(chunk)?.is_none() {
-                index.insert(&[(chunk, gap)], None)?;
-            }
+            index.add_remnant(id, Location { level, ..gap })?;
         }
     }
     // Compaction moves records, so the order of the packs does not put children first.
@@ -269,7 +246,7 @@ fn catch_up(index: &Index, packs: &Packs, checkpoint: Position, start: Start) ->
         if whole {
             index.insert(&[(id, location)], None)?;
         } else {
-            packs.orphans.lock().insert(id);
+            index.add_remnant(id, location)?;
             if !unread.is_empty() {
                 unread.insert(location.at.pack);
             }
@@ -284,18 +261,16 @@ fn catch_up(index: &Index, packs: &Packs, checkpoint: Position, start: Start) ->
     })
 }
 
-/// Those of a pack's `records` that lie next to a stretch with no sound record, each with that stretch.
-fn beside_gaps(from: Position, records: &[(BlobId, Location)], length: u64) -> Vec<(BlobId, Location)> {
-    let (mut found, mut at, mut before) = (Vec::new(), from, None);
-    for record in records.iter().map(Some).chain([None]) {
-        let bytes =
-            record.map_or(length as u32, |(_, location)| location.at.offset).saturating_sub(at.offset);
-        let (gap, id) =
-            (Location { at, bytes: bytes.min(record::MAX_BYTES), level: 0 }, record.map(|it| it.0));
-        found.extend(before.into_iter().chain(id).filter(|_| bytes > 0).map(|id| (id, gap)));
-        (before, at.offset) = (id, record.map_or(0, |(_, location)| location.at.offset + location.bytes));
+/// The beginning of each stretch of a pack that has none of its `records`.
+fn gaps_between(from: Position, records: &[(BlobId, Location)], length: u64) -> Vec<Location> {
+    let (mut gaps, mut at) = (Vec::new(), from);
+    for (start, bytes) in records.iter().map(|(_, it)| (it.at.offset, it.bytes)).chain([(length as u32, 0)]) {
+        if start > at.offset {
+            gaps.push(Location { at, bytes: (start - at.offset).min(record::MAX_BYTES), level: 0 });
+        }
+        at.offset = start + bytes;
     }
-    found
+    gaps
 }
 
 #[cfg(test)]

@@ -146,7 +146,7 @@ impl Store {
         (done.blobs, done.bytes) = (done.blobs + 1, done.bytes + bytes);
         done.read_bytes += ENTRY_BYTES;
         let length = lengths.lock().get(&at.pack).copied();
-        if Some(u64::from(at.offset) + bytes) <= length && !place.doubts(at) {
+        if Some(u64::from(at.offset) + bytes) <= length && !place.doubts(at) && !location.is_nowhere() {
             return Ok(());
         }
         done.read_bytes += SEEK_BYTES.max(bytes);

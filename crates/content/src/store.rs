@@ -153,7 +153,8 @@ impl Store {
             has_forgotten_damage: false.into(),
             dir: LockedDir(handle),
         });
-        Ok(Self(shared.clone(), Some(Flusher::start(shared)?.into()), InOutage::Waits))
+        let store = Self(shared.clone(), Some(Flusher::start(shared)?.into()), InOutage::Waits);
+        store.recall_salvaged_damage().map(|()| store)
     }
 
     /// The same store, whose reads fail with [`Error::BucketDown`] where this one's hold their thread.
@@ -182,12 +183,12 @@ impl Store {
 
     /// Whether the blob is stored, and not known to be damaged.
     pub(crate) fn has(&self, id: BlobId) -> Result<bool> {
-        Ok(!self.0.damaged.lock().contains(&id) && self.is_stored(id)?)
+        Ok(!self.0.damaged.lock().contains(&id) && (list::zeros(id).is_some() || self.locate(id)?.is_some()))
     }
 
-    /// Whether the blob is stored, damaged or not.
+    /// Whether the blob is stored, damaged or not. It salvages what recovery has found of it.
     pub fn is_stored(&self, id: BlobId) -> Result<bool> {
-        Ok(list::zeros(id).is_some() || self.locate(id)?.is_some())
+        Ok(list::zeros(id).is_some() || self.find(id)?.is_some())
     }
 
     pub(crate) fn locate(&self, id: BlobId) -> Result<Option<Location>> {
@@ -240,23 +241,30 @@ impl Store {
 
     /// The blob as it is stored, for another node.
     pub fn get(&self, id: BlobId) -> Result<Blob> {
+        self.get_by(id, Self::find)
+    }
+
+    fn get_by(&self, id: BlobId, locate: fn(&Self, BlobId) -> Result<Option<Location>>) -> Result<Blob> {
         if let Some(zeros) = list::zeros(id) {
             return Ok(zeros.blob.clone());
         }
         let mut tried = None;
         loop {
-            let location = self.locate(id)?.ok_or(Error::Missing(id))?;
+            let location = locate(self, id)?.ok_or(Error::Missing(id))?;
             // Compaction may have moved it meanwhile, so a record is damaged only if it stays put.
             if tried.replace(location) == Some(location) {
                 return Err(self.note_damage(id));
             }
-            let record = match self.2 {
-                InOutage::Waits => self.0.packs.read(location)?,
-                InOutage::Fails => self.0.packs.try_read(location)?,
-            };
-            if let Some(blob) = record.filter(|blob| blob.id == id) {
+            if let Some(blob) = self.read_record(location)?.filter(|blob| blob.id == id) {
                 return Ok(blob);
             }
+        }
+    }
+
+    pub(crate) fn read_record(&self, location: Location) -> Result<Option<Blob>> {
+        match self.2 {
+            InOutage::Waits => Ok(self.0.packs.read(location)?),
+            InOutage::Fails => self.0.packs.try_read(location),
         }
     }
 
@@ -303,8 +311,7 @@ impl Store {
         Error::Damaged(id)
     }
 
-    /// Counts a blob that should be here as damaged, if it is not here. Recovery leaves out a record that
-    /// it cannot read, and cannot tell whether that was damaged or never finished.
+    /// Counts a blob that should be here as damaged, if it is not here.
     pub fn note_loss(&self, id: BlobId) {
         if self.is_stored(id).is_ok_and(|stored| !stored) {
             self.note_damage(id);
@@ -369,7 +376,7 @@ impl Store {
 
     pub(crate) fn sound_copy(&self, id: BlobId) -> Result<Option<Blob>> {
         let was_damaged = self.0.damaged.lock().contains(&id);
-        let blob = match self.without_waiting().get(id) {
+        let blob = match self.without_waiting().get_by(id, Self::locate) {
             Ok(blob) => Some(blob),
             // Storing it again is better than waiting for a bucket.
             Err(Error::Missing(_) | Error::Damaged(_) | Error::BucketDown) => None,

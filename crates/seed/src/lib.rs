@@ -114,7 +114,9 @@ fn require_bytes(rows: &Snapshot, content: &hawser_content::Store) -> Result<(),
         // A deleted file's bytes may have been given up everywhere.
         let is_due = |(_, need): &(Content, Need)| matches!(need, Need::Shown | Need::Fallback);
         page.into_iter().flat_map(|(_, needs)| needs).filter(is_due).try_for_each(|(bytes, _)| {
-            content.holds(bytes)?.then_some(()).ok_or(Error::Behind("it lacks the bytes of some files"))
+            (bytes == Content::EMPTY || content.is_stored(bytes.into())?)
+                .then_some(())
+                .ok_or(Error::Behind("it lacks the bytes of some files"))
         })
     })
 }
@@ -122,13 +124,11 @@ fn require_bytes(rows: &Snapshot, content: &hawser_content::Store) -> Result<(),
 /// The manifest vouches for the packs as they are, so every blob is first checked against its own hash.
 fn find_damage(view: &View, content: &hawser_content::Store) -> Result<BTreeSet<String>, Error> {
     let mut damaged = BTreeSet::new();
-    let has_damage = !content.scrub(None, u64::MAX)?.damaged.is_empty();
+    content.scrub(None, u64::MAX)?;
+    let has_damage = || content.damage_found() > 0;
     for Holding { object, needs, past, .. } in view.holdings(None) {
         for bytes in needs.iter().map(|(bytes, _)| *bytes).chain(past.iter().map(|past| past.content)) {
-            if content.was_found_broken(bytes.into())
-                || has_damage
-                    && content.is_stored(bytes.into())?
-                    && !content.find_damage_in(bytes)?.is_empty()
+            if content.is_stored(bytes.into())? && has_damage() && !content.find_damage_in(bytes)?.is_empty()
             {
                 damaged.insert(view.label_of(object, bytes));
             }

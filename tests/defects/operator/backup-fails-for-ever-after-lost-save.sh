@@ -1,7 +1,7 @@
 #!/bin/bash
 # Harm: every later backup of the site fails, and nothing that the operator can do ends it
 # Promise: fleet.md, "Missing versions": you may save over the file, and `hawser resolve --dismiss` closes the record. backups.md: exit 1 names what is left out.
-# Needs: one bad sector, once
+# Needs: a pack that loses its end, once
 # Story: A vessel loses one unsent save. The surveyor saves the survey again, and the administrator dismisses the record. No conflict or alarm is left, and
 #   `verify` passes. Yet every `backup create` there exits 1 from then on, and says that the site has lost the survey's "newest save", which it has just
 #   backed up. So does `backup restore`. A nightly job is red for good, which hides the next real failure. The control leaves out the damage.
@@ -16,7 +16,7 @@ must lab cut skarv
 must dd if=/dev/urandom of="$S/survey" bs=1M count=1 conv=fsync
 must lab stop skarv
 packs=("$(data skarv-1)"/content/packs/*.pack)
-control || must dd if=/dev/zero of="${packs[-1]}" bs=4096 seek=100 count=1 conv=notrunc
+control || must truncate -s 400K "${packs[-1]}"
 must lab start skarv; must lab heal
 must on skarv-1 wait
 

@@ -1,8 +1,8 @@
 #!/bin/bash
 # Harm: wrong answer
 # Promise: backups.md: a backup has "every save that had returned there", and a file that no node can read "is named and left out, and the command exits with 1".
-# Needs: one bad sector
-# Story: A vessel saves a survey at sea, and backs up. A sector of the survey then goes bad, and in port the version is listed as missing. The next backup drops it,
+# Needs: a pack that loses its end
+# Story: A vessel saves a survey at sea, and backs up. The disk then loses most of the survey, and in port the version is listed as missing. The next backup drops it,
 #   although that very place holds its bytes. `create`, `verify` and `restore` all exit 0 without a word, and last year's version comes out under its name.
 #   The control leaves out the damage.
 # Cause: crates/backup/src/create/copier.rs, `look_up`, passes over every `Need::Wanted` as still incoming, also a save of this site's own.
@@ -17,7 +17,7 @@ must dd if="$T/survey" of="$(mnt skarv-1)/survey" bs=1M conv=fsync
 must on skarv-1 backup create "$T/backups"
 must lab stop skarv
 packs=("$(data skarv-1)"/content/packs/*.pack)
-control || must dd if=/dev/zero of="${packs[-1]}" bs=4096 seek=100 count=1 conv=notrunc
+control || must truncate -s 400K "${packs[-1]}"
 must lab start skarv; must lab heal
 must on skarv-1 wait
 

@@ -2,7 +2,7 @@
 # Regression: yes, of the fix for mirror-takes-lost-file-for-deleted.
 # Harm: a file that the source has put away is open to all, for good
 # Promise: P36; moving-in.md: "Each pass brings over the edits, renames, deletes and rights", and `--compare` "exits 0 only if a pass has nothing left to do".
-# Needs: one bad sector
+# Needs: a pack that loses its end
 # Story: As mirror-takes-lost-file-for-deleted, but the source then moves the files into a private folder. The next pass brings the new one back at its old, public
 #   name. No pass moves it, and `--compare` exits 0, saying that it "was moved in the tree". The control leaves out the damage.
 # Cause: crates/import/src/mirror/merge.rs, `follow_move`, remembers the move as done if the file is not shown. Only afterwards does `step_for_file` land it.
@@ -20,7 +20,7 @@ must lab stop oslo
 control || must python3 -c 'import glob, sys
 for pack in glob.glob(sys.argv[1] + "/content/packs/*.pack"):
     data = open(pack, "rb").read()
-    for name in sys.argv[2:]: data = data.replace(open(name, "rb").read()[1000:1512], bytes(512))
+    for name in sys.argv[2:]: data = data.split(open(name, "rb").read()[1000:1512])[0].ljust(len(data), b"\0")
     open(pack, "r+b").write(data)' "$(data oslo-1)" "$T"/old/*
 must lab start oslo; must lab heal
 must on oslo-1 wait

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Harm: lost data
 # Promise: P36, P138; moving-in.md: a pass mends what it finds damaged, and `--compare` "exits 0 only if a pass has nothing left to do".
-# Needs: one bad sector
+# Needs: a pack that loses its end
 # Story: An office mirrors its old server while its link is down. Its disk spoils a new drawing and an edited one before they have left, so both versions are
 #   listed as missing. The old server still has them. Yet every later pass brings nothing over, and on the night of the move `--compare` exits 0, saying that
 #   one "was deleted in the tree" and the other "was saved in the tree". Nobody did either. `wait` exits 0 too. The control leaves out the damage.
@@ -20,7 +20,7 @@ must lab stop oslo
 control || must python3 -c 'import glob, sys
 for pack in glob.glob(sys.argv[1] + "/content/packs/*.pack"):
     data = open(pack, "rb").read()
-    for name in sys.argv[2:]: data = data.replace(open(name, "rb").read()[1000:1512], bytes(512))
+    for name in sys.argv[2:]: data = data.split(open(name, "rb").read()[1000:1512])[0].ljust(len(data), b"\0")
     open(pack, "r+b").write(data)' "$(data oslo-1)" "$T"/old/*
 must lab start oslo; must lab heal
 must on oslo-1 wait

@@ -61,6 +61,8 @@ pub struct Waste {
     pub blobs: u64,
     /// The emptiest last.
     packs: Vec<Wasteful>,
+    /// Of the index. One that has been made again since may have remnants in those packs.
+    generation: u64,
 }
 
 #[derive(Debug)]
@@ -139,6 +141,7 @@ impl Store {
             return Ok(Waste::default());
         }
 
+        self.settle_remnants(marks)?;
         let (leaves, removed) = (Leaves::new(blobs, &limits.leaves_bytes), 0.into());
         let live_bytes = swept.iter().map(|&(pack, _)| (pack, 0.into())).collect();
         let mut sweep = Sweep {
@@ -161,7 +164,8 @@ impl Store {
     /// `swept` has how much of each pack was.
     fn waste_after(&self, sweep: &Sweep, swept: &[(PackId, u64)], effort: Effort) -> Result<Waste> {
         let (packs, least_waste_percent) = (&self.0.packs, if effort == Effort::Thorough { 1 } else { 50 });
-        let mut waste = Waste { blobs: sweep.removed.load(Relaxed), packs: Vec::new() };
+        let mut waste =
+            Waste { blobs: sweep.removed.load(Relaxed), packs: Vec::new(), generation: sweep.generation };
         let is_copy = self.bucket_access().is_some_and(|access| access != BucketAccess::Owner);
         let must_stay = |pack| packs.is_unread(pack) || is_copy && packs.is_remote(pack);
         for &(pack, swept_bytes) in swept.iter().filter(|(pack, _)| !must_stay(*pack)) {
@@ -212,7 +216,8 @@ impl Store {
             copies.last().inspect(|&&last| packs.close(last));
         }
         self.sync_index()?;
-        if copied != next.live_bytes && self.note_damage_left_in(pack)? || packs.is_unread(pack) {
+        let is_in_doubt = packs.is_unread(pack) || self.index_rebuilds() != waste.generation;
+        if copied != next.live_bytes && self.note_damage_left_in(pack)? || is_in_doubt {
             return Ok(Some(0));
         }
         self.0.index.write(packs, 0, |index| index.persist())?;

@@ -208,3 +208,60 @@ fn an_index_that_is_made_again_keeps_what_is_under_a_list_that_cannot_be_read() 
     flip_the_top();
     assert_reads(&store, content, &bytes);
 }
+
+/// A store with one file, of which a chunk has rotted while it was closed.
+fn rotted(is_index_lost: bool) -> (tempfile::TempDir, Content, Vec<u8>) {
+    let (dir, store) = new_store();
+    let bytes = noise(11, MIB);
+    let content = store.save(&bytes).unwrap().content;
+    store.sync().unwrap();
+    drop(store);
+    flip(&packs(dir.path())[0], 300 * KIB);
+    if is_index_lost {
+        fs::remove_dir_all(dir.path().join("index")).unwrap();
+    }
+    (dir, content, bytes)
+}
+
+#[test]
+fn a_file_in_which_recovery_has_seen_damage_is_not_held_until_it_is_fetched_again() {
+    for is_index_lost in [false, true] {
+        let ((dir, content, bytes), (_a, good)) = (rotted(is_index_lost), new_store());
+        good.save(&bytes).unwrap();
+        drop(open(dir.path()));
+        let store = open(dir.path());
+        assert!(!store.holds(content).unwrap());
+        feed(&mut Assembly::new(&store, content, Purpose::Repair).unwrap(), &good, usize::MAX);
+        assert_reads(&store, content, &bytes);
+        assert!(store.written_bytes() < 300 * KIB as u64 && store.damaged().is_empty());
+    }
+}
+
+#[test]
+fn the_rest_of_such_a_file_outlasts_sweeps_and_restarts_and_its_damage_stays_known() {
+    for is_index_lost in [false, true] {
+        let (dir, content, bytes) = rotted(is_index_lost);
+        drop(open(dir.path()));
+        for _ in 0..2 {
+            let store = open(dir.path());
+            let name = |keep: &mut dyn FnMut(Content)| {
+                keep(content);
+                Ok(())
+            };
+            let mut waste = store.sweep(hawser_content::Effort::Thorough, name).unwrap();
+            while store.compact(&mut waste).unwrap().is_some() {}
+            assert!(store.read(content, 600 * KIB as u64, MIB).unwrap() == bytes[600 * KIB..]);
+            assert_eq!(store.damaged().len(), 1);
+        }
+        assert_eq!(open(dir.path()).damaged().len(), 1);
+    }
+}
+
+#[test]
+fn a_torn_file_that_nobody_names_is_no_damage_and_is_swept_away() {
+    let (dir, content, _) = rotted(true);
+    let store = open(dir.path());
+    assert_eq!(store.scrub(None, u64::MAX).unwrap().damaged, []);
+    store.sweep(hawser_content::Effort::Thorough, |_| Ok(())).unwrap();
+    assert!(!store.is_stored(content.into()).unwrap() && store.damaged().is_empty());
+}

@@ -108,9 +108,7 @@ impl Node {
                 match store.get(*id) {
                     Ok(blob) => supply.blobs.push(blob),
                     Err(error @ hawser_content::Error::BucketDown) => return Err(text(error)),
-                    Err(hawser_content::Error::Missing(_)) if !store.was_found_broken(*id) => {
-                        lacking.push(*id)
-                    }
+                    Err(hawser_content::Error::Missing(_)) => lacking.push(*id),
                     Err(_) => {
                         supply.damaged.push(*id);
                         lacking.push(*id);

@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 use std::fmt;
-use std::mem::take;
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use hawser_content::{self as content, BlobId, Purpose, Space, Store};
@@ -198,8 +198,11 @@ impl Site {
     }
 
     async fn follow(&self, mut changes: Changes, sweep_needed: &Notify) {
-        let mut earlier = HashSet::new();
+        let (mut earlier, mut rebuilds) = (HashSet::new(), 0);
         loop {
+            if replace(&mut rebuilds, self.content().index_rebuilds()) != rebuilds {
+                sweep_needed.notify_one();
+            }
             let (mut events, until) = (HashSet::new(), Instant::now() + SETTLE);
             let (site, settled) = (self.clone(), take(&mut earlier));
             // Listening goes on during a fill, or a long one would lose its place in the changes.
@@ -546,13 +549,15 @@ impl Site {
             let nodes = self.nodes();
             let is_any_silent = !self.silent_among(&nodes).is_empty();
             let replies: Vec<Vec<bool>> = self.ask_all_of(nodes, &Give::Census(contents.to_vec())).await?;
+            let mut rest = Vec::new();
             for (number, &content) in contents.iter().enumerate() {
-                if replies.iter().any(|has| has.get(number) == Some(&true)) {
-                    located.found.push(content);
-                } else if is_any_silent {
-                    located.unknown.push(content);
-                }
+                let is_found = replies.iter().any(|has| has.get(number) == Some(&true));
+                if is_found { &mut located.found } else { &mut rest }.push(content);
             }
+            located.unknown.extend(rest.iter().filter(|_| is_any_silent));
+            // What recovery has found of those here may be all that the site has.
+            self.with_store(move |store| rest.into_iter().for_each(|it| drop(store.is_stored(it.into()))))
+                .await;
         }
         Some(located)
     }
