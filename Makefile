@@ -34,6 +34,7 @@ test-tools:
 	scripts/install-test-tools
 	python3 tests/audit/selftest.py
 	scripts/build-old 7106f08
+	scripts/build-old 0ec16ca0
 
 # Eight new seeds, or those of SEEDS="1 2". About three minutes each.
 audit: setup
