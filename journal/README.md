@@ -18,6 +18,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Two members of a group make the same folder](group-folders.md)
 - [Keeping the old revision until the new is here](revisions.md)
 - [Appending at two sites](appending-at-two-sites.md)
+- [An attribute holds a set of values](sets-of-values.md)
 - [A save claims its name; it does not move the other versions away](claims.md)
 - [Drafts: how a save by replacement becomes one version](drafts.md)
 - [Which renames are saves](identity.md)

@@ -594,3 +594,10 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 | f5231b95 | `pause-drops-unsynced-commits` | As strict | The same five ways by default. `WAYS` only lets a new script play a sixth. Nothing else exports it, though a value in the caller's environment would narrow the test |
 
 `open-log-lost-on-clean-stop` now signals its logger only if that still runs. Its workload and check are unchanged. **No verdict.**
+
+## Sets of values
+
+| Test | Change | Verdict |
+|---|---|---|
+| `merged-file-regains-removed-attribute-by-other-ways` | The same story. It demanded that removing a merged file's `user.common` end both sites' values, of which only one could be read. It now demands exactly one copy, with the other value | Awaits a verdict |
+| The reference model | It merges attributes with the product's `merge_xattrs`, where it had its own "greater value". The unit tests of `xattr_values.rs` check that function on all small sets | Awaits a verdict |

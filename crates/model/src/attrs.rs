@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::bulky::Bulky;
 use crate::nt_acl::{NT_ACL, without_time};
-use crate::{ACCESS_ACL, DEFAULT_ACL, ModeChange, Time, XattrChange, codec};
+use crate::{
+    ACCESS_ACL, DEFAULT_ACL, Level, ModeChange, Time, ValueChange, XattrChange, codec, holds_values,
+    xattr_change,
+};
 
 /// The longest name of an extended attribute.
 pub const MAX_XATTR_NAME_BYTES: usize = 255;
@@ -58,8 +61,10 @@ pub enum AttrChange {
     },
     /// New permission bits that merge with what another site has done to the mode and the access list.
     ModeFrom(ModeChange),
-    /// Sets or removes an extended attribute, and keeps a value that another site has given it meanwhile.
+    /// Like [`Self::Value`], with a bound on the values that it keeps. It is written only at level 4.
     XattrFrom(XattrChange),
+    /// Sets or removes an extended attribute, and keeps the values that other sites have given it meanwhile.
+    Value(ValueChange),
 }
 
 impl Attrs {
@@ -119,6 +124,7 @@ impl Attrs {
             }
             AttrChange::Xattr { name, value: None } => drop(self.xattrs.remove(name)),
             AttrChange::XattrFrom(change) => change.apply_to(self),
+            AttrChange::Value(change) => change.apply_to(self),
         }
         None
     }
@@ -151,14 +157,20 @@ impl Attrs {
         is_removed.then_some(AttrChange::LimitMode(wanted.mode | !0o070))
     }
 
-    /// Adds the extended attributes of `other`, which has the [same access](Self::same_access). Of two values the
-    /// greater holds, so that the order of merging does not matter.
-    pub fn merge_xattrs(&mut self, other: &Self) {
-        for (name, value) in other.xattrs.iter() {
-            if self.xattrs.get(name) < Some(value) {
-                self.xattrs.insert(name.clone(), value.clone());
+    /// Makes those of the [changes to](Self::changes_to) `wanted` that are of users' attributes say what they replace.
+    pub fn name_replaced_values(&self, changes: &mut [AttrChange], wanted: &Self, level: Level) {
+        for change in changes.iter_mut().filter(|_| level >= xattr_change::FIRST_LEVEL) {
+            if let AttrChange::Xattr { name, .. } = change
+                && holds_values(name)
+            {
+                *change = match level >= Level::SETS_OF_VALUES {
+                    true => AttrChange::Value(ValueChange::new(name, self, wanted)),
+                    false => AttrChange::XattrFrom(XattrChange::new(name, self, wanted)),
+                };
             }
         }
+        // A copy whose value takes the name is removed only once it has.
+        changes.sort_by_key(|change| matches!(change, AttrChange::Value(ValueChange { value: None, .. })));
     }
 
     /// Whether every field is in range.
@@ -169,12 +181,31 @@ impl Attrs {
 }
 
 impl AttrChange {
+    /// The extended attribute that it changes, if any, and the value that it gives.
+    pub fn xattr(&self) -> Option<(&[u8], Option<&[u8]>)> {
+        match self {
+            Self::Xattr { name, value }
+            | Self::XattrFrom(XattrChange { name, value, .. })
+            | Self::Value(ValueChange { name, value, .. }) => Some((name, value.as_deref())),
+            _ => None,
+        }
+    }
+
+    /// The same change, whatever value of an extended attribute it meets.
+    pub fn regardless(&self) -> Self {
+        let plain = |(name, value): (&[u8], Option<&[u8]>)| Self::Xattr {
+            name: name.into(),
+            value: value.map(Into::into),
+        };
+        self.xattr().map_or_else(|| self.clone(), plain)
+    }
+
     /// Whether it changes the same field as `other`, and so takes its place.
     pub fn is_of_same_field(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Xattr { name, .. }, Self::Xattr { name: other, .. }) => name == other,
             // Each builds on the one before.
-            (Self::ModeOfList { .. } | Self::XattrFrom(_), _) => false,
+            (Self::ModeOfList { .. } | Self::XattrFrom(_) | Self::Value(_), _) => false,
             (Self::ModeFrom(_), _) => self == other,
             (Self::Mode(_), Self::ModeOfList { .. } | Self::ModeFrom(_)) => true,
             _ => std::mem::discriminant(self) == std::mem::discriminant(other),
@@ -186,8 +217,8 @@ impl AttrChange {
         match self {
             Self::Mode(mode) | Self::ModeOfList { meant: mode, .. } => *mode <= 0o7777,
             Self::ModeFrom(change) => Self::Mode(change.meant).is_valid(),
-            Self::Xattr { name, value } | Self::XattrFrom(XattrChange { name, value, .. }) => {
-                xattr_is_valid(name, value.as_deref().unwrap_or_default())
+            Self::Xattr { .. } | Self::XattrFrom(_) | Self::Value(_) => {
+                self.xattr().is_some_and(|(name, value)| xattr_is_valid(name, value.unwrap_or_default()))
             }
             Self::Uid(_) | Self::Gid(_) | Self::Mtime(_) | Self::LimitMode(_) => true,
         }

@@ -26,6 +26,7 @@ mod release;
 mod rule;
 mod time;
 mod xattr_change;
+mod xattr_values;
 
 pub use access_change::AccessChange;
 pub use acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
@@ -49,3 +50,4 @@ pub use rule::{
 };
 pub use time::Time;
 pub use xattr_change::XattrChange;
+pub use xattr_values::{ValueChange, ValueId, holds_values};

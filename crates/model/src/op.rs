@@ -196,6 +196,15 @@ impl Action {
         matches!(self, Self::SetAttrs(_) | Self::SetAccess(_) | Self::ReplaceAttrs(_))
     }
 
+    /// The changes of attributes that it asks for, field by field.
+    pub fn attr_changes(&self) -> &[AttrChange] {
+        match self {
+            Self::SetAttrs(changes) => changes,
+            Self::SetAccess(access) => &access.changes,
+            _ => &[],
+        }
+    }
+
     /// Whether an [`Self::OnFork`] decides which branch it is for.
     pub fn heeds_fork(&self) -> bool {
         matches!(self, Self::Move { pin: false, .. } | Self::Guard { .. } | Self::Delete { .. })

@@ -34,6 +34,8 @@ impl Level {
     pub const MODES_OF_LISTS: Self = Self(3);
     /// Adds [`crate::AttrChange::ModeFrom`].
     pub const MERGED_MODES: Self = Self(4);
+    /// Adds [`crate::AttrChange::Value`].
+    pub const SETS_OF_VALUES: Self = Self(5);
     /// Adds [`crate::Action::OnFork`].
     pub const WORD_ON_FORKS: Self = Self(4);
 }

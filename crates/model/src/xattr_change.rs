@@ -1,24 +1,21 @@
-//! A change of a user's extended attribute or Windows stream, and what it does if another site has set that meanwhile.
+//! The change of a user's extended attribute that fleets at level 4 log. Later ones log a [`crate::ValueChange`].
 //!
-//! **It ends only the value that its author saw.** Any other stays, as `NAME (conflict 1)` if the name is needed, while there is room.
+//! It ends only the value that its author saw. Any other stays, as `NAME (conflict 1)` if the name is needed, while there is room.
 
 use serde::{Deserialize, Serialize};
 
 use crate::barrier::hash;
-use crate::{AttrChange, Attrs, Level, MAX_XATTR_NAME_BYTES};
+use crate::xattr_values::marked;
+use crate::{Attrs, Level};
 
 /// Below this level none is written.
-const FIRST_LEVEL: Level = Level(4);
+pub(crate) const FIRST_LEVEL: Level = Level(4);
 /// Of one attribute. Programs that keep setting one at two sites must not make the file unusable.
 const MOST_COPIES: usize = 16;
 /// No copy takes a file's attributes past what a program may set, so that it can still be copied with all of them.
 const ROOM_BYTES: usize = 128 * 1024;
 /// Nor their names past what Linux can list.
 const LIST_BYTES: usize = 65_536;
-/// How Samba ends the name of a stream.
-const STREAM: &[u8] = b":$DATA";
-/// Samba's own flags and rights, which are nobody's work.
-const SAMBAS: [&[u8]; 2] = [b"user.DOSATTRIB", b"user.SAMBA_PAI"];
 
 /// A new value, with the one that it replaced.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,9 +31,11 @@ pub struct XattrChange {
 }
 
 impl XattrChange {
-    /// The same change, whatever value it meets.
-    pub fn regardless(&self) -> AttrChange {
-        AttrChange::Xattr { name: self.name.clone(), value: self.value.clone() }
+    /// The change of `name` by an author who has turned `seen` into `wanted`.
+    pub(crate) fn new(name: &[u8], seen: &Attrs, wanted: &Attrs) -> Self {
+        let seen = seen.xattrs.get(name).map(hash);
+        let keeps_copy = seen.is_some_and(|seen| wanted.copy_with(name, seen).is_some());
+        Self { name: name.to_vec(), value: wanted.xattrs.get(name).cloned(), seen, keeps_copy }
     }
 
     pub(crate) fn apply_to(&self, attrs: &mut Attrs) {
@@ -61,21 +60,6 @@ impl XattrChange {
 }
 
 impl Attrs {
-    /// Makes those of the [changes to](Self::changes_to) `wanted` that are of users' attributes say what they replace.
-    pub fn name_replaced_values(&self, changes: &mut [AttrChange], wanted: &Self, level: Level) {
-        for change in changes.iter_mut().filter(|_| level >= FIRST_LEVEL) {
-            if let AttrChange::Xattr { name, value } = change
-                && name.starts_with(b"user.")
-                && !SAMBAS.contains(&&name[..])
-            {
-                let seen = self.xattrs.get(name).map(hash);
-                let keeps_copy = seen.is_some_and(|seen| wanted.copy_with(name, seen).is_some());
-                let (name, value) = (std::mem::take(name), value.take());
-                *change = AttrChange::XattrFrom(XattrChange { name, value, seen, keeps_copy });
-            }
-        }
-    }
-
     /// The copy of the attribute `name` whose value has this hash.
     fn copy_with(&self, name: &[u8], hashed: [u8; 8]) -> Option<Vec<u8>> {
         copy_names(name).find(|copy| self.xattrs.get(copy).map(hash) == Some(hashed))
@@ -93,19 +77,8 @@ impl Attrs {
     }
 }
 
-/// A stream's copies are streams. A name that has to be cut gets a hash, so that no two attributes share a copy.
 fn copy_names(name: &[u8]) -> impl Iterator<Item = Vec<u8>> {
-    let (stem, ending) = name.strip_suffix(STREAM).map_or((name, &[][..]), |stem| (stem, STREAM));
-    (1..=MOST_COPIES).map(move |number| {
-        let mark = format!(" (conflict {number})");
-        if name.len() + mark.len() <= MAX_XATTR_NAME_BYTES {
-            return [stem, mark.as_bytes(), ending].concat();
-        }
-        let mark = format!("~{:016x}{mark}", u64::from_be_bytes(hash(&name)));
-        let most = MAX_XATTR_NAME_BYTES - mark.len() - ending.len();
-        let between_letters = (most - 3..=most).rev().find(|at| stem[*at] & 0xc0 != 0x80);
-        [&stem[..between_letters.unwrap_or(most)], mark.as_bytes(), ending].concat()
-    })
+    (1..=MOST_COPIES).map(move |number| marked(name, &format!(" (conflict {number})")))
 }
 
 #[cfg(test)]

@@ -135,6 +135,6 @@ fn field_name(field: &AttrChange) -> &'static str {
         AttrChange::Gid(_) => "group",
         AttrChange::Mtime(_) => "date",
         AttrChange::Xattr { name, .. } if [ACCESS_ACL, DEFAULT_ACL].contains(&&name[..]) => "access list",
-        AttrChange::Xattr { .. } | AttrChange::XattrFrom(_) => "extended attributes",
+        AttrChange::Xattr { .. } | AttrChange::XattrFrom(_) | AttrChange::Value(_) => "extended attributes",
     }
 }

@@ -7,10 +7,8 @@
 use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
-use hawser_model::{
-    Action, AttrChange, Entry, Lamport, Name, ObjectId, Origin, Place, Seen, Time, VersionId,
-};
-use hawser_replica::Log;
+use hawser_model::{Action, Entry, Lamport, Name, ObjectId, Origin, Place, Seen, Time, VersionId};
+use hawser_replica::{Log, Undo};
 use hawser_tree::{Companion, Stamp, View};
 
 /// The most changes that are held at once, at some 200 bytes each.
@@ -53,7 +51,7 @@ pub(crate) enum What {
     },
     Deleted,
     /// With what undoes it, if this site knows that.
-    Attributes(Option<Vec<AttrChange>>),
+    Attributes(Option<Undo>),
 }
 
 /// The changes to a path and all beneath it since some time, the last to be applied first.

@@ -91,7 +91,7 @@ impl Teller<'_> {
             What::Moved { .. } => Verb::Moved(path_after),
             What::Pinned { .. } => return None,
             What::Deleted => Verb::Deleted,
-            What::Attributes(former) => Verb::Altered(former.clone().unwrap_or_default()),
+            What::Attributes(former) => Verb::Altered(former.clone().map_or(Vec::new(), |undo| undo.changes)),
         };
         Some(Deed { by: change.by, verb, kind: after.version.body.kind(), path })
     }

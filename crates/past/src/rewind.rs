@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use hawser_model::{AttrChange, Attrs, Barrier, Barriers, Body, Name, ObjectId, Place, Seen, VersionId};
+use hawser_replica::Undo;
 use hawser_tree::{Branch, Item, Object, Reader, Stamp, Version, View};
 
 use crate::changes::{Change, Changes, What};
@@ -206,7 +207,7 @@ impl Rewound {
         self.has_kept_change = true;
         match what {
             What::Deleted => self.stays_deleted = !self.state.exists,
-            What::Attributes(Some(fields)) => {
+            What::Attributes(Some(Undo { changes: fields, .. })) => {
                 self.kept_fields.retain(|kept| !fields.iter().any(|it| it.is_of_same_field(kept)));
                 self.kept_fields.extend_from_slice(fields);
             }
@@ -229,11 +230,16 @@ impl Rewound {
             }
             What::Moved { .. } | What::Pinned { .. } | What::Saved(_) => {}
             What::Attributes(None) => self.has_unknown_attrs = true,
-            What::Attributes(Some(former)) => {
-                self.undone_fields.push((change.seen, former.clone()));
-                for field in
-                    former.iter().filter(|it| !self.kept_fields.iter().any(|kept| kept.is_of_same_field(it)))
-                {
+            What::Attributes(Some(Undo { changes, in_newest })) => {
+                self.undone_fields.push((change.seen, changes.clone()));
+                let is_kept = |it: &AttrChange| self.kept_fields.iter().any(|kept| kept.is_of_same_field(it));
+                // A copy may go only if its value gets the name back.
+                let keeps_copies = changes.iter().chain(in_newest).any(is_kept);
+                for field in changes.iter().chain(in_newest).filter(|it| !is_kept(it)) {
+                    let is_copy = |(name, _)| state.attrs.xattr_copies().any(|(copy, _)| copy == name);
+                    if keeps_copies && field.xattr().is_some_and(is_copy) {
+                        continue;
+                    }
                     let mtime = state.attrs.apply(field).filter(|_| state.version.id == change.seen.version);
                     state.version.mtime = mtime.unwrap_or(state.version.mtime);
                 }

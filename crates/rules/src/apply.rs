@@ -230,7 +230,7 @@ pub fn apply(
                 note_if_set_aside(branch, &seen.version, context);
             }
             let old = attrs_seen(object, &seen);
-            Ok(set_attrs(object, changes, &seen, old))
+            Ok(set_attrs(object, changes, &seen, old, context.arrival.by))
         }
         Action::SetAccess(change) => {
             let assumed_owner = branch.assumed_owner;
@@ -242,11 +242,11 @@ pub fn apply(
                 true => change.changes.clone(),
                 false => change.changes_for(&old, context.arrival.by.uid, assumed_owner),
             };
-            Ok(set_attrs(object, &changes, &seen, old))
+            Ok(set_attrs(object, &changes, &seen, old, context.arrival.by))
         }
         Action::ReplaceAttrs(attrs) => {
             let old = attrs_seen(object, &seen);
-            Ok(set_attrs(object, &old.changes_to(attrs), &seen, old))
+            Ok(set_attrs(object, &old.changes_to(attrs), &seen, old, context.arrival.by))
         }
         // The save that follows will fork, which is a record already.
         Action::SetAside { .. } if branch.head.id != seen.version.id => Ok(Outcome::AlreadyDone),

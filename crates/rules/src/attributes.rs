@@ -1,8 +1,8 @@
 //! Changes of attributes. Each is for the version that its author saw, and never reaches another owner's.
 
-use hawser_model::{ACCESS_ACL, AttrChange, Attrs};
+use hawser_model::{ACCESS_ACL, AttrChange, Attrs, Time};
 
-use crate::object::{Aside, Branch, LateChange, NoteKind, Object, OldVersion, Position, Version};
+use crate::object::{Aside, Branch, LateChange, NoteKind, Object, OldVersion, Position, Stamp, Version};
 use crate::{Context, Outcome};
 
 /// Leaves a record if the author of a change had not seen that another site put a new file in this one's place.
@@ -20,10 +20,11 @@ pub(crate) fn set_attrs(
     changes: &[AttrChange],
     seen: &OldVersion,
     mut attrs: Attrs,
+    by: Stamp,
 ) -> Outcome {
     let branch = &mut object.branches[seen.branch];
     if branch.head.id == seen.version.id {
-        branch.head.mtime = branch.attrs.apply_all(changes).unwrap_or(branch.head.mtime);
+        branch.head.mtime = change_newest(branch, changes, by).unwrap_or(branch.head.mtime);
         return Outcome::Applied;
     }
     let owner = attrs.uid;
@@ -38,21 +39,22 @@ pub(crate) fn set_attrs(
         }
         let branch = &mut object.branches[index];
         if branch.attrs.uid == owner {
-            branch.attrs.apply_all(&changes);
+            change_newest(branch, &changes, by);
         }
         let depths = branch.fork.map_or(0, |(_, from)| from.depth + 1).max(seen.version.depth)..head.depth;
-        let changes = Vec::from_iter(changes.iter().map(for_superseded)).into();
+        // Only a newest version keeps a value that a change has met, so that of many late changes the last is enough.
+        let changes = Vec::from_iter(changes.iter().map(AttrChange::regardless)).into();
         note_late_change(branch, LateChange { depths, owner, changes });
     }
     Outcome::ChangedLate
 }
 
-/// Only a newest version keeps a value that a change has met, so that of many late changes the last is enough.
-fn for_superseded(change: &AttrChange) -> AttrChange {
-    match change {
-        AttrChange::XattrFrom(change) => change.regardless(),
-        other => other.clone(),
+/// Leaves a record if a value that the author had not seen becomes a copy. Hands back the modification time, if one is set.
+fn change_newest(branch: &mut Branch, changes: &[AttrChange], by: Stamp) -> Option<Time> {
+    if changes.iter().any(|it| matches!(it, AttrChange::Value(change) if change.displaces(&branch.attrs))) {
+        branch.note(NoteKind::ValueMetValue, by);
     }
+    branch.attrs.apply_all(changes)
 }
 
 /// A site that goes on changing the version that it shows adds to its one change.

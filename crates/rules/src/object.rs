@@ -251,6 +251,8 @@ pub enum NoteKind {
     DeleteMetKeep,
     /// A file of this name in this directory was lost with its site's disks, and had no earlier version.
     LostFile(Name),
+    /// A value of an extended attribute met another, which became a copy.
+    ValueMetValue,
 }
 
 impl Object {

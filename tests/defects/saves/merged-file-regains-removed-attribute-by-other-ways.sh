@@ -26,9 +26,11 @@ must does editor "import shutil; os.chdir('$S'); open('new', 'w').write('other')
 sleep 2.5
 must lab heal
 settle
+# The common note's other value shows as a copy, which nobody has removed.
+copy='user.common (conflict 70840079)'
 for way in $ways; do
     left=$(getfattr --absolute-names "$B/$way"* | grep ^user | grep -v hawser | xargs)
-    [ "$left" = "user.stays-bergen user.stays-skarv" ] || wrong+=" $way ($left)"
+    [ "$left" = "$copy user.stays-bergen user.stays-skarv" ] && [ "$(getfattr --absolute-names --only-values -n "$copy" "$B/$way"*)" = bergen ] || wrong+=" $way ($left)"
 done
 [ -z "${wrong:-}" ] || shows "wrong attributes:$wrong"
 holds

@@ -291,6 +291,10 @@ fn explain(view: &View, conflict: &Conflict, by: Stamp, who: &mut Who) -> String
             "{person} renamed it{to} and put a new file in its place, while another site moved it or changed its \
              attributes. That change went to the new file. Check whether it was meant for the renamed one."
         ),
+        ConflictKind::AttributeAttribute => format!(
+            "{person} set an extended attribute or a stream of it that another site had set too. It has both values, one \
+             under a name with \"(conflict\" in it. `getfattr -d`, or `dir /r` on Windows, lists them."
+        ),
         ConflictKind::Recovered => format!(
             "{person} saved it, working from an old backup, long after it had been deleted. That save is kept here."
         ),

@@ -5,29 +5,56 @@
 
 use std::ops::RangeInclusive;
 
-use hawser_model::{AttrChange, Attrs, Entry, Lamport, Op, Origin, Time};
+use hawser_model::{AttrChange, Attrs, Entry, Lamport, Op, Origin, Time, holds_values};
 use hawser_tree::storage::{Key, Rows, Table, Txn, load};
 use hawser_tree::{Arrival, Object, Tree};
 
 use super::Log;
 
-/// The attributes and the modification time of the version that an operation names.
-pub(crate) struct Former(Attrs, Time);
+/// Ends the key of an operation's second row.
+const IN_NEWEST: u64 = 0;
+
+/// What an operation may change.
+pub(crate) struct Former {
+    /// Those of the version that it names.
+    attrs: Attrs,
+    mtime: Time,
+    /// Those of the newest version on that branch, if the operation can make a copy of a value there.
+    newest: Option<Attrs>,
+}
+
+/// What undoes a change of attributes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Undo {
+    /// For the version that the operation names.
+    pub changes: Vec<AttrChange>,
+    /// What the newest version needs after those. It may have had values that the author had not seen.
+    pub in_newest: Vec<AttrChange>,
+}
 
 impl Former {
     /// `None` unless `op` is about those.
     pub fn of(tree: &Tree, object: Option<&Object>, op: &Op) -> Option<Self> {
         let object = object.filter(|_| op.action.changes_attributes())?;
         let found = tree.view().find(object, op.seen)?;
-        Some(Self(object.attrs_of(&found), found.version.mtime))
+        let sets_value = op.action.attr_changes().iter().any(|it| matches!(it, AttrChange::Value(_)));
+        let newest = sets_value.then(|| object.branches[found.branch].attrs.clone());
+        Some(Self { attrs: object.attrs_of(&found), mtime: found.version.mtime, newest })
     }
 
     /// Notes what undoes `op`, which has left `object` as it is.
     pub fn store(self, tree: &mut Tree, object: Option<&Object>, op: &Op, at: &Arrival) {
-        let Some(Self(attrs, mtime)) = Self::of(tree, object, op) else { return };
-        let mut undo = attrs.changes_to(&self.0);
-        undo.extend((mtime != self.1).then_some(AttrChange::Mtime(self.1)));
-        tree.txn().put(Table::Former, key(at.origin, at.lamport).number(at.index), &undo);
+        let Some(Self { attrs, mtime, newest }) = Self::of(tree, object, op) else { return };
+        let mut undo = attrs.changes_to(&self.attrs);
+        undo.extend((mtime != self.mtime).then_some(AttrChange::Mtime(self.mtime)));
+        let key = || key(at.origin, at.lamport).number(at.index);
+        tree.txn().put(Table::Former, key(), &undo);
+        if let Some((mut now, before)) = newest.zip(self.newest) {
+            now.apply_all(&undo);
+            let mut rest = now.changes_to(&before);
+            rest.retain(|change| change.xattr().is_some_and(|(name, _)| holds_values(name)));
+            tree.txn().put(Table::Former, key().number(IN_NEWEST), &rest);
+        }
     }
 
     /// Drops the rows of an origin's entries with these timestamps.
@@ -42,8 +69,10 @@ impl Former {
 impl Log<'_> {
     /// What undoes the operation at `index` in `entry`. That is not known if it was applied by commit 7106f08, or came with
     /// another site's state.
-    pub fn former_attributes(&self, entry: &Entry, index: usize) -> Option<Vec<AttrChange>> {
-        load(self.rows, Table::Former, key(entry.id.origin, entry.lamport).number(index as u64))
+    pub fn former_attributes(&self, entry: &Entry, index: usize) -> Option<Undo> {
+        let key = || key(entry.id.origin, entry.lamport).number(index as u64);
+        let in_newest = load(self.rows, Table::Former, key().number(IN_NEWEST)).unwrap_or_default();
+        Some(Undo { changes: load(self.rows, Table::Former, key())?, in_newest })
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Journal;
 use super::namespace::require;
-use super::save::check_attrs;
+use super::xattrs::check_attrs;
 use crate::shown::record::{Landed, Record};
 use crate::storage::{Forked, Table};
 use crate::view::Directory;

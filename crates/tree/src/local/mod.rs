@@ -35,6 +35,7 @@ mod stall;
 mod twins;
 mod unread;
 mod unseen;
+mod xattrs;
 
 use hawser_model::Op;
 

@@ -5,7 +5,7 @@ use hawser_rules::is_backup_of;
 
 use super::Journal;
 use super::edit::{Edit, Inode, Source};
-use super::save::check_attrs;
+use super::xattrs::check_attrs;
 use crate::local::sketch::{Hold, Slot};
 use crate::storage::{Key, Table, decode_row};
 use crate::view::{Directory, Thing};

@@ -6,7 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{AccessChange, Action, AttrChange, Attrs, Lamport, ObjectId, Op, Origin, Seen};
+use hawser_model::{
+    AccessChange, Action, AttrChange, Attrs, Lamport, Level, ObjectId, Op, Origin, Seen, ValueId,
+};
 use hawser_rules::Branch;
 
 use crate::shown::edited_attrs::AttrEdit;
@@ -44,6 +46,7 @@ impl View<'_> {
             grants.replaced.extend(is_replaced.then(|| (object, ours.clone())));
             let mut edits = self.attr_edits(object);
             edits.retain(|edit| edit.lamport > latest(edit.origin));
+            edits.iter_mut().for_each(|edit| edit.replaced.retain(|(_, origin, at)| *at > latest(*origin)));
             grants.edited.extend((!edits.is_empty()).then_some(Edited { object, ours, edits, is_replaced }));
         }
         grants
@@ -82,6 +85,16 @@ impl Grants {
 }
 
 impl Edited {
+    /// The fleet's extended attributes whose values the edits replaced. Any other is work that their authors have not seen.
+    fn seen_of(&self, theirs: &Attrs) -> Attrs {
+        let mut seen = theirs.clone();
+        seen.xattrs.retain(|name, value| {
+            let edit = self.edits.iter().find(|edit| edit.field.xattr().is_some_and(|(it, _)| it == name));
+            edit.is_some_and(|edit| edit.replaced.iter().any(|(id, ..)| *id == ValueId::of(value)))
+        });
+        seen
+    }
+
     fn regrant(&self, fleet: &View) -> Option<Regrant> {
         let (ours, theirs) = (&self.ours.attrs, fleet.same_branch(self.object, &self.ours)?);
         let mut changes = theirs.attrs.changes_to(ours);
@@ -97,6 +110,9 @@ impl Edited {
             attrs
         };
         changes.extend(theirs.attrs.limit_without_list(&changed(&changes)));
+        if fleet.level() >= Level::SETS_OF_VALUES {
+            self.seen_of(&theirs.attrs).name_replaced_values(&mut changes, ours, fleet.level());
+        }
         let change = AccessChange::new(ours, changes, ours);
         let after = changed(&change.changes_for(&theirs.attrs, author, theirs.assumed_owner));
         let protection = |attrs: &Attrs| {

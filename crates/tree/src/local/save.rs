@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use hawser_model::{
     Action, AttrChange, Attrs, Body, MEMBER_XATTR, Name, ObjectId, Op, Passage, Place, Seen, SiteId, Time,
+    holds_values,
 };
 
 use super::edit::{Edit, Inode, Source};
 use super::namespace::require;
+use super::xattrs::check_growth;
 use crate::local::sketch::{Hold, LastClose};
 use crate::shown::face::{DRAFT, Face};
 use crate::storage::{Key, Table, load};
@@ -16,9 +18,6 @@ use crate::{
     Ascent, Branch, CallError, ConflictKind, Event, Fate, Ino, LastSaves, LastShown, Manner, Note, NoteKind,
     Overwrites, Save, View,
 };
-
-/// The most bytes of extended attributes that a call may give one file.
-const MAX_XATTR_BYTES: usize = 128 * 1024;
 
 /// How many unlinked inode numbers are remembered. A save to one that has been forgotten is taken
 /// for a save to a file that another site deleted, which errs on the side of keeping it.
@@ -281,12 +280,12 @@ impl Edit<'_, '_> {
     ) -> Result<Ino, CallError> {
         let mut thing = self.tree.view().thing(ino)?;
         require(changes.iter().all(AttrChange::is_valid), CallError::Invalid)?;
-        let mut attrs = thing.attrs();
-        let bytes_before = attrs.xattr_bytes();
+        let before = thing.attrs();
+        let mut attrs = before.clone();
         let mtime = changes.iter().filter_map(|change| attrs.apply(change)).last();
-        // Sites that add attributes at the same time can pass the bound, and must be able to get back under it.
-        if attrs.xattr_bytes() > bytes_before {
-            check_attrs(&attrs)?;
+        check_growth(&before, &attrs)?;
+        if changes.iter().filter_map(AttrChange::xattr).any(|(name, _)| holds_values(name)) {
+            self.share_values(&thing);
         }
         if thing.is_directory() && thing.leader().attrs.loses_barrier(&attrs) {
             self.prepare_to_expose(&thing);
@@ -327,11 +326,19 @@ impl Edit<'_, '_> {
                 self.follows.extend(self.tree.view().new_files_in(directory));
             }
         }
+        if before.xattr_copies().next().is_some() && attrs.xattr_copies().next().is_none() {
+            self.close_records_of_values(&thing);
+        }
         Ok(ino)
     }
 
     /// Closes a conflict record.
     pub fn dismiss(&mut self, ino: Ino, kind: ConflictKind, site: SiteId, lost: Option<&Name>) {
+        if kind == ConflictKind::AttributeAttribute
+            && let Ok(thing) = self.tree.view().thing(ino)
+        {
+            self.share_values(&thing);
+        }
         let is_meant = |note: &&Note| {
             let name = if let NoteKind::LostFile(name) = &note.kind { Some(name) } else { None };
             (note.by.site, ConflictKind::from(&note.kind), name) == (site, kind, lost)
@@ -472,9 +479,4 @@ fn kept_key(ino: Ino) -> Key {
 
 fn unlinked_key(ino: Ino) -> Key {
     Key::new().number(ino.0 % UNLINKED_SLOTS)
-}
-
-pub(super) fn check_attrs(attrs: &Attrs) -> Result<(), CallError> {
-    require(attrs.is_valid(), CallError::Invalid)?;
-    require(attrs.xattr_bytes() <= MAX_XATTR_BYTES, CallError::AttrsTooLarge)
 }

@@ -4,7 +4,7 @@
 //! If this site has `plan` as 0600 and the fleet as 0644, and the last `chmod` here is an entry that the fleet lacks,
 //! it is [repeated](crate::local::regrant). The notes are this site's own: one for each field, until the object is forgotten.
 
-use hawser_model::{Action, AttrChange, Entry, Lamport, ObjectId, Origin, XattrChange};
+use hawser_model::{Added, AttrChange, Entry, Lamport, ObjectId, Origin, ValueChange, ValueId};
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{Key, Table, load};
@@ -12,6 +12,8 @@ use crate::{Tree, View};
 
 /// A program may make up names of extended attributes without end. Beyond this, the oldest of those is forgotten.
 const MAX_FIELDS: usize = 256;
+/// To forget that a value was replaced costs at most a needless copy of it.
+const MAX_REPLACED: usize = 16;
 
 /// The last change to one field.
 #[derive(Clone, Serialize, Deserialize)]
@@ -21,15 +23,9 @@ pub(crate) struct AttrEdit {
     pub origin: Origin,
     pub lamport: Lamport,
     pub author: u32,
-}
-
-/// The changes of attributes that `action` asks for, field by field.
-pub(super) fn attr_changes(action: &Action) -> &[AttrChange] {
-    match action {
-        Action::SetAttrs(changes) => changes,
-        Action::SetAccess(access) => &access.changes,
-        _ => &[],
-    }
+    /// The values of an extended attribute that this and the changes before it ended, each with its entry.
+    #[serde(with = "Added::<5117>")]
+    pub replaced: Vec<(ValueId, Origin, Lamport)>,
 }
 
 /// Times are left out, since every `rsync` and `touch` would cost a row.
@@ -40,10 +36,12 @@ fn field_of(change: &AttrChange) -> Option<AttrChange> {
             Some(AttrChange::Mode(*mode))
         }
         AttrChange::ModeFrom(change) => Some(AttrChange::Mode(change.meant)),
-        AttrChange::Xattr { name, .. } | AttrChange::XattrFrom(XattrChange { name, .. }) => {
-            Some(AttrChange::Xattr { name: name.clone(), value: None })
+        other => {
+            Some(other.xattr().map_or_else(
+                || other.clone(),
+                |(name, _)| AttrChange::Xattr { name: name.into(), value: None },
+            ))
         }
-        other => Some(other.clone()),
     }
 }
 
@@ -58,13 +56,24 @@ impl Tree<'_> {
     pub fn note_attr_edits(&mut self, entry: &Entry) {
         let (origin, lamport, author) = (entry.id.origin, entry.lamport, entry.uid);
         for op in &entry.ops {
-            let fields = Vec::from_iter(attr_changes(&op.action).iter().filter_map(field_of));
+            let fields =
+                Vec::from_iter(op.action.attr_changes().iter().filter_map(|it| Some((field_of(it)?, it))));
             if fields.is_empty() {
                 continue;
             }
             let mut edits = self.view().attr_edits(op.seen.object);
-            edits.retain(|edit| !fields.iter().any(|field| field.is_of_same_field(&edit.field)));
-            edits.extend(fields.into_iter().map(|field| AttrEdit { field, origin, lamport, author }));
+            let is_changed =
+                |edit: &mut AttrEdit| fields.iter().any(|(it, _)| it.is_of_same_field(&edit.field));
+            let earlier = Vec::from_iter(edits.extract_if(.., is_changed));
+            for (field, change) in fields {
+                let last = earlier.iter().find(|edit| field.is_of_same_field(&edit.field));
+                let mut replaced = last.map_or(Vec::new(), |edit| edit.replaced.clone());
+                if let AttrChange::Value(ValueChange { seen: Some(seen), .. }) = change {
+                    replaced.push((*seen, origin, lamport));
+                    replaced.drain(..replaced.len().saturating_sub(MAX_REPLACED));
+                }
+                edits.push(AttrEdit { field, origin, lamport, author, replaced });
+            }
             let excess = edits.len().saturating_sub(MAX_FIELDS);
             let is_xattr = |edit: &mut AttrEdit| matches!(edit.field, AttrChange::Xattr { .. });
             edits.extract_if(.., is_xattr).take(excess).for_each(drop);

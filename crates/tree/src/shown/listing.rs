@@ -88,7 +88,7 @@ impl Tree<'_> {
                     self.end_date(id);
                     continue;
                 }
-                other => super::edited_attrs::attr_changes(other),
+                other => other.attr_changes(),
             };
             if sets_time(changes) && self.view().listing(id).is_some() {
                 self.set_date(id, dated_by);

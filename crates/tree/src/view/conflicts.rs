@@ -62,6 +62,8 @@ pub enum ConflictKind {
     ChangeReplace,
     /// One site settled a conflict by keeping this file, and another deleted it. It is kept.
     KeepDelete,
+    /// Two sites gave an extended attribute or a stream different values. The thing has both.
+    AttributeAttribute,
 }
 
 impl Conflict {
@@ -86,6 +88,7 @@ impl ConflictKind {
             Self::LostSave => "lost-save",
             Self::Recovered => "recovered",
             Self::ChangeReplace => "change-replace",
+            Self::AttributeAttribute => "attribute-attribute",
         }
     }
 }
@@ -99,6 +102,7 @@ impl From<&NoteKind> for ConflictKind {
             NoteKind::DeleteMetContents => Self::DirectoryKept,
             NoteKind::Lost | NoteKind::LostFile(_) => Self::LostSave,
             NoteKind::Recovered => Self::Recovered,
+            NoteKind::ValueMetValue => Self::AttributeAttribute,
             NoteKind::ChangeMetReplace(_) => Self::ChangeReplace,
             NoteKind::MoveMetMove(_) => Self::MoveMove,
             NoteKind::MoveMetCycle(_) => Self::MoveCycle,
@@ -184,6 +188,7 @@ impl View<'_> {
             face.is_noted() && Face { removed_by, ..face.clone() }.is_noted()
         };
         thing.faces.iter().any(is_noted)
+            || thing.face_with_other_value().is_some()
             || record.missing().any(|it| it.absence == Some(Absence::Everywhere) && it.place == *place)
             || forks.any(|fork| fork.pinned_from.as_ref() == Some(&place.name))
             || ino != Ino::ROOT

@@ -134,6 +134,11 @@ impl Search<'_> {
             }
             let things = view.things(&dir, &key);
             things[1..].iter().for_each(|copy| self.copy(&dir, copy, &things[0].name, copy.leader().label()));
+            for (thing, face) in
+                things.iter().filter_map(|thing| Some((thing, thing.face_with_other_value()?)))
+            {
+                self.found.push(finding(&dir, thing, ConflictKind::AttributeAttribute, face.author));
+            }
             // Names from different members of a merged directory are in different rows, so no index has them.
             for merged in things.iter().filter(|thing| thing.is_directory()).map(Thing::as_directory) {
                 for member in &merged.members[1..] {

@@ -69,6 +69,17 @@ impl Thing {
         if self.is_directory() { attrs.without_membership() } else { attrs }
     }
 
+    /// The first face that gives an attribute another value than an earlier one does.
+    pub fn face_with_other_value(&self) -> Option<&Face> {
+        let (first, others) = self.faces.split_first().filter(|(_, others)| !others.is_empty())?;
+        let mut earlier = first.attrs.clone();
+        others.iter().find(|face| {
+            let differs = face.attrs.has_other_value_than(&earlier);
+            earlier.merge_xattrs(&face.attrs);
+            differs
+        })
+    }
+
     /// The oldest at this site, so that a newcomer which merges in does not change it.
     pub fn ino(&self) -> Ino {
         self.faces.iter().map(|face| face.ino).min().expect("a thing has a face")

@@ -112,7 +112,8 @@ impl Called<'_> {
                         AttrChange::LimitMode(limit) => inode.attrs.mode &= limit,
                         AttrChange::ModeOfList { .. }
                         | AttrChange::ModeFrom(_)
-                        | AttrChange::XattrFrom(_) => {
+                        | AttrChange::XattrFrom(_)
+                        | AttrChange::Value(_) => {
                             unreachable!("only sealing makes these")
                         }
                         AttrChange::Uid(uid) => inode.attrs.uid = uid,

@@ -220,7 +220,10 @@ fn opens_up(tree: &Tree, call: &Call) -> bool {
             AttrChange::ModeFrom(change) => change.meant & 0o077 != 0,
             AttrChange::Uid(_) | AttrChange::Gid(_) => true,
             AttrChange::Xattr { name, .. } => name.starts_with(b"system."),
-            AttrChange::Mtime(_) | AttrChange::LimitMode(_) | AttrChange::XattrFrom(_) => false,
+            AttrChange::Mtime(_)
+            | AttrChange::LimitMode(_)
+            | AttrChange::XattrFrom(_)
+            | AttrChange::Value(_) => false,
         }),
         _ => false,
     }

@@ -195,10 +195,10 @@ impl Reference {
                 if is_known && changes.iter().any(|change| !matches!(change, AttrChange::Mtime(_))) {
                     self.meet_replacement(index, seen.version, deed);
                 }
-                self.set_attrs(index, *seen, attrs.uid, changes)
+                self.set_attrs(index, *seen, attrs.uid, changes, deed)
             }
             Action::SetAccess(change) if !is_known => {
-                self.set_attrs(index, *seen, attrs.uid, &change.changes)
+                self.set_attrs(index, *seen, attrs.uid, &change.changes, deed)
             }
             Action::SetAccess(change) => {
                 self.meet_replacement(index, seen.version, deed);
@@ -207,9 +207,12 @@ impl Reference {
                     *seen,
                     attrs.uid,
                     &change.changes_for(&attrs, deed.uid, line.assumed_owner),
+                    deed,
                 )
             }
-            Action::ReplaceAttrs(new) => self.set_attrs(index, *seen, attrs.uid, &attrs.changes_to(new)),
+            Action::ReplaceAttrs(new) => {
+                self.set_attrs(index, *seen, attrs.uid, &attrs.changes_to(new), deed)
+            }
             Action::Create { .. } => unreachable!("dealt with above"),
             Action::Stored | Action::Dropped | Action::Missing | Action::Absent(_) => {
                 self.hear_of_bytes(seen.version, line.head == seen.version, action, deed)
@@ -302,7 +305,14 @@ impl Reference {
     }
 
     /// The changes are for the version seen, and for all made from it that have its `owner`.
-    fn set_attrs(&mut self, index: usize, seen: Seen, owner: u32, changes: &[AttrChange]) -> Rule {
+    fn set_attrs(
+        &mut self,
+        index: usize,
+        seen: Seen,
+        owner: u32,
+        changes: &[AttrChange],
+        deed: Deed,
+    ) -> Rule {
         let is_known = !self.versions[&seen.version].forgotten;
         let lines: Vec<usize> = self.lines_of(seen.object).collect();
         let of_file = self.versions.iter().filter(|(_, version)| lines.contains(&version.line));
@@ -319,11 +329,20 @@ impl Reference {
                 AttrChange::Mtime(time) => {
                     self.versions.get_mut(&seen.version).expect("it was made").mtime = *time
                 }
-                AttrChange::XattrFrom(from) => {
+                AttrChange::XattrFrom(_) | AttrChange::Value(_) => {
                     for id in &owned {
                         let version = self.versions.get_mut(id).expect("just seen");
                         let is_newest = self.lines[version.line].head == *id;
-                        _ = version.attrs.apply(&if is_newest { change.clone() } else { from.regardless() });
+                        if is_newest
+                            && matches!(change, AttrChange::Value(it) if it.displaces(&version.attrs))
+                        {
+                            self.lines[version.line].note(AttributeAttribute, deed);
+                        }
+                        _ = version.attrs.apply(&if is_newest {
+                            change.clone()
+                        } else {
+                            change.regardless()
+                        });
                     }
                 }
                 _ => owned

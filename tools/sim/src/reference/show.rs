@@ -134,10 +134,13 @@ impl Reference {
             records.extend(line.pinned_from.as_ref().map(|_| (clash, self.versions[&member].made.site)));
         }
         let (name, mut attrs) = (line.place.name.clone(), version.attrs.clone());
-        for (name, value) in members.iter().flat_map(|member| self.versions[member].attrs.xattrs.iter()) {
-            let shown = attrs.xattrs.entry(name.clone()).or_default();
-            *shown = value.max(shown).clone();
+        let mut dissenter = None;
+        for version in members.iter().map(|member| &self.versions[member]) {
+            let differs = version.attrs.has_other_value_than(&attrs);
+            dissenter = dissenter.or(differs.then_some((AttributeAttribute, version.made.site)));
+            attrs.merge_xattrs(&version.attrs);
         }
+        records.extend(dissenter);
         attrs.xattrs.remove(MEMBER_XATTR);
         Thing {
             parent,

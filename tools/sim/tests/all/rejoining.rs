@@ -486,6 +486,13 @@ fn play(site: &mut Replica, script: &str) {
                 Call::SetAttrs { ino: find(at(1)), changes: vec![AttrChange::Mode(0o755)], atime: None }
             }
             "give" => Call::SetAttrs { ino: find(at(1)), changes: vec![AttrChange::Uid(HEIR)], atime: None },
+            "note" => {
+                let change = AttrChange::Xattr {
+                    name: b"user.note".into(),
+                    value: words.get(2).map(|it| it.as_bytes().into()),
+                };
+                Call::SetAttrs { ino: find(at(1)), changes: vec![change], atime: None }
+            }
             "save" => {
                 Call::Save(Save::new(find(at(1)), Content { id: ContentId([1; 32]), size: 1 }, Time(0)))
             }
@@ -499,6 +506,7 @@ fn play(site: &mut Replica, script: &str) {
 
 /// After `common`, a site does `ours`, and a fleet that is restored to that moment does `theirs`. Both drop their commits, and then meet.
 /// Returns the fleet's paths, with a `!` after each that is closed to all but its owner, and a `*` if it has been given away.
+/// Each value of its note follows, after a `=`.
 fn after_two_lives(common: &str, ours: &str, theirs: &str) -> String {
     let settle = |[primary, a, b, c]: &mut [Replica; 4]| truncate(primary, &mut [a, b, c]);
     let mut fleet = [PRIMARY, LIAR, VICTIM, BYSTANDER].map(Replica::new);
@@ -533,7 +541,8 @@ fn after_two_lives(common: &str, ours: &str, theirs: &str) -> String {
             let attrs = view.stat(ino).unwrap().attrs;
             let closed = if attrs.mode & 0o077 == 0 { "!" } else { "" };
             let given = if attrs.uid == HEIR { "*" } else { "" };
-            format!("{}{closed}{given}", path.replacen(&format!("{TOP}/"), "", 1))
+            let notes = String::from_iter(attrs.xattrs.values().map(|it| format!("={}", it.escape_ascii())));
+            format!("{}{closed}{given}{notes}", path.replacen(&format!("{TOP}/"), "", 1))
         };
         let tree = Tree::read(&view).unwrap();
         let paths = tree.nodes().map(|it| &it.path).filter(|it| it.starts_with(&format!("{TOP}/")));
@@ -592,6 +601,18 @@ fn such_a_site_changes_modes_and_owners_again_and_leaves_the_fleets_changes() {
         ["make a", "close a", "give a; mv a b", "b!*"],
         ["make a", "close a; mv a b", "", "b!"],
         ["make a", "close a", "rm a", ""],
+    ]);
+}
+
+#[test]
+fn a_repeated_change_of_an_attribute_ends_only_a_value_that_its_author_saw() {
+    let common = "make a; note a old";
+    expect_after_two_lives(&[
+        [common, "note a draft; note a ours", "", "a=ours"],
+        [common, "note a ours", "note a theirs", "a=ours=theirs"],
+        [common, "note a", "", "a"],
+        [common, "note a", "note a theirs", "a=theirs"],
+        ["make a; note a theirs; note a old", "note a ours", "note a theirs", "a=ours=theirs"],
     ]);
 }
 
