@@ -46,6 +46,11 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} has not checked its disk for {{ $value | humanizeDuration }}: run `hawser verify`" }
+      - alert: HawserBackupOverdue
+        expr: time() - hawser_last_backup_timestamp_seconds > 3 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations: { summary: "The last whole backup on {{ $labels.instance }} is {{ $value | humanizeDuration }} old: see what `hawser backup create` says" }
       - alert: HawserQuotaNearlyFull
         expr: hawser_quotas_nearly_full > 0
         for: 15m

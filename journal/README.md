@@ -44,6 +44,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Seeding a site](seeding.md)
 - [Bundles](bundles.md)
 - [Backups](backups.md)
+- [Where a backup goes, and pruning](backup-places.md)
 - [Who may speak for a site](trust.md)
 - [What a thief's entries may do](void-entries.md)
 - [Formats that only grow](formats.md)

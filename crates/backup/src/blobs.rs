@@ -79,7 +79,7 @@ fn key(object: ObjectId) -> Vec<u8> {
     [&[Table::Objects as u8], Key::of(object).as_ref()].concat()
 }
 
-fn parts(value: &[u8]) -> Result<Vec<Part>> {
+pub(crate) fn parts(value: &[u8]) -> Result<Vec<Part>> {
     codec::decode(value)
         .map_err(|error| Error::Refused(format!("the backup seems to be of a later release: {error}")))
 }

@@ -44,7 +44,7 @@ impl Directory {
 }
 
 /// Ends the name of a file that is still being written.
-const PARTIAL: &str = ".hawser-partial";
+pub(crate) const PARTIAL: &str = ".hawser-partial";
 
 /// A new file system has this, and counts as empty.
 pub(crate) const LOST_AND_FOUND: &str = "lost+found";
@@ -109,7 +109,9 @@ impl Bucket for Directory {
     }
 
     fn delete(&self, key: &str) -> io::Result<()> {
-        if_found(fs::remove_file(self.0.join(key))).map(drop)
+        let path = self.0.join(key);
+        let removed = if_found(fs::remove_file(&path))?;
+        removed.and(path.parent()).map_or(Ok(()), |dir| File::open(dir)?.sync_all())
     }
 }
 

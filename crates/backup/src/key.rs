@@ -11,6 +11,8 @@ use age::{Identity, Recipient, pq, x25519};
 use crate::{Error, Result, at};
 
 const MAX_FILE_BYTES: u64 = 1 << 16;
+/// How every kind of key begins. No message may repeat one.
+const SECRET: &str = "AGE-SECRET-KEY-";
 
 /// Encrypts and decrypts a backup.
 pub struct Key {
@@ -33,11 +35,18 @@ impl Key {
 
     /// The first one in a file.
     pub fn read(path: &Path) -> Result<Self> {
-        let mut text = Vec::new();
+        if path.to_string_lossy().to_uppercase().contains(SECRET) {
+            return Err(Error::Refused(
+                "--key or HAWSER_BACKUP_KEY has the key itself\nhint: put it in a file, and name that".into(),
+            ));
+        }
+        let mut bytes = Vec::new();
         File::open(path)
-            .and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut text))
+            .and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut bytes))
             .map_err(at(path))?;
-        String::from_utf8_lossy(&text).lines().find_map(|line| Self::parse(line.trim())).ok_or_else(|| {
+        // Notepad and PowerShell begin a file with a mark that names its encoding.
+        let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
+        text.lines().find_map(|line| Self::parse(line.trim())).ok_or_else(|| {
             Error::Refused(format!(
                 "{} has no line with a key, AGE-SECRET-KEY-1…\nhint: `hawser backup new-key` makes one",
                 path.display()

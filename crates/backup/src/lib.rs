@@ -7,6 +7,8 @@
 //! hawser-backup       the format, and which key
 //! backups/000007      a manifest ─┬─ the rows' pages
 //! packs/3f/3f…        records     └─ the catalogue's pages: object → its contents ── lists ── chunks
+//! progress/000008-…   what the run for that number has stored so far
+//! pruned/…            the packs that have been removed on purpose
 //! ```
 //!
 //! Only [`Vault::back_up`] talks to a node. Reading a backup needs none, and reaches none.
@@ -19,6 +21,7 @@ mod key;
 mod manifest;
 mod packs;
 mod pages;
+mod prune;
 mod read;
 mod source;
 mod vault;
@@ -30,6 +33,7 @@ use std::path::Path;
 pub use directory::Directory;
 pub use key::Key;
 pub use manifest::Summary;
+pub use prune::Pruning;
 pub use read::Backup;
 pub use source::{MAX_BLOBS_ASKED, Mark, Opening, Source, Supply};
 pub use vault::Vault;

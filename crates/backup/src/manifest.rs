@@ -4,7 +4,7 @@ use hawser_model::{SiteName, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::packs::Spot;
-use crate::{Opening, Result, Vault};
+use crate::{Error, Opening, Result, Vault};
 
 const BACKUPS: &str = "backups/";
 
@@ -75,10 +75,17 @@ impl Vault {
     }
 
     pub(crate) fn add_manifest(&self, number: u64, manifest: &Manifest) -> Result<Summary> {
+        // One that began later may have ended, and what this one shares may then have been pruned.
+        if self.numbers()?.last() >= Some(&number) {
+            return Err(Error::Refused(format!(
+                "another node has added a backup to {} meanwhile\nhint: make a site's backups on one node at a time",
+                self.address("")
+            )));
+        }
         self.put_record(&name_of(number), manifest).map(|()| manifest.summary(number))
     }
 }
 
-fn name_of(number: u64) -> String {
+pub(crate) fn name_of(number: u64) -> String {
     format!("{BACKUPS}{number:06}")
 }

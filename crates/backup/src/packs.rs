@@ -62,10 +62,19 @@ impl Vault {
         self.checked(&name, offset, &bytes)
     }
 
+    /// Those that are there.
+    pub(crate) fn stored_packs(&self) -> Result<Inventory> {
+        let pack = |(name, length): (String, u64)| {
+            let pack = u64::from_str_radix(name.rsplit('/').next()?, 16).ok()?;
+            (name_of(pack) == name).then_some((pack, length))
+        };
+        Ok(self.list(PACKS)?.into_iter().filter_map(pack).collect())
+    }
+
     /// The damage that a listing shows.
     pub(crate) fn check_inventory(&self, inventory: &Inventory) -> Result<Vec<(u64, Error)>> {
-        let found = BTreeMap::from_iter(self.list(PACKS)?);
-        let check = |(&pack, length)| match found.get(&name_of(pack)) {
+        let found = self.stored_packs()?;
+        let check = |(&pack, length)| match found.get(&pack) {
             None => Some((pack, self.damaged(&name_of(pack), "is missing"))),
             Some(other) if other != length => {
                 Some((pack, self.damaged(&name_of(pack), "has the wrong size")))

@@ -99,6 +99,11 @@ impl<'a> Pages<'a> {
         self.pages.iter().map(|page| self.read(page.spot))
     }
 
+    /// Where each page lies.
+    pub fn spots(&self) -> impl Iterator<Item = Spot> {
+        self.pages.iter().map(|page| page.spot)
+    }
+
     fn page_of(&self, key: &[u8]) -> Option<usize> {
         self.pages.partition_point(|page| page.first_key[..] <= *key).checked_sub(1)
     }
@@ -107,7 +112,8 @@ impl<'a> Pages<'a> {
         self.cache.get_or_insert_with(&number, || self.read(self.pages[number].spot))
     }
 
-    fn read(&self, spot: Spot) -> Result<Arc<[Row]>> {
+    /// The rows of the page there.
+    pub fn read(&self, spot: Spot) -> Result<Arc<[Row]>> {
         let packed: Vec<u8> = self.vault.read(spot)?;
         let length = zstd::zstd_safe::get_frame_content_size(&packed).ok().flatten().unwrap_or(0);
         let piece = zstd::bulk::decompress(&packed, length.min(MAX_OBJECT_BYTES) as usize);

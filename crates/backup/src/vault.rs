@@ -112,6 +112,13 @@ impl Vault {
         patiently(|| self.bucket.list(prefix)).map_err(self.failed(prefix))
     }
 
+    /// Leaves out the files of a directory that were never finished.
+    pub(crate) fn list_whole(&self, prefix: &str) -> Result<Vec<(String, u64)>> {
+        let mut objects = self.list(prefix)?;
+        objects.retain(|(name, _)| !name.ends_with(crate::directory::PARTIAL));
+        Ok(objects)
+    }
+
     pub(crate) fn delete(&self, name: &str) -> Result<()> {
         patiently(|| self.bucket.delete(name)).map_err(self.failed(name))
     }

@@ -1,4 +1,4 @@
-//! A bucket of an S3-compatible cluster, as a place for a node's packs.
+//! A bucket of an S3-compatible cluster, as a place for a node's packs or for backups.
 //!
 //! `rusty-s3` signs the requests and `ureq` sends them. Both suit a store whose calls all block.
 //! A request is sent again only if it was signed for the wrong time. Otherwise the store knows which callers can wait.
@@ -13,7 +13,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use jiff::{SignedDuration, Timestamp};
+use md5::{Digest, Md5};
 use rusty_s3::{Credentials, S3Action, UrlStyle};
 use ureq::http::{HeaderName, Method, Request, StatusCode, header};
 use ureq::tls::{RootCerts, TlsConfig};
@@ -28,6 +30,10 @@ const BACKDATING_SECONDS: i64 = 60;
 /// A save may be waiting for a blob, and can do without it.
 const BLOB_DEADLINE: Duration = Duration::from_secs(5);
 const PACK_DEADLINE: Duration = Duration::from_secs(120);
+/// A backup's request may take any time, as long as no byte has to wait longer than this.
+const SILENCE_LIMIT: Duration = Duration::from_secs(120);
+
+const CONTENT_MD5: &str = "content-md5";
 
 /// Twice the largest pack.
 const MAX_OBJECT_BYTES: u64 = 128 << 20;
@@ -39,6 +45,11 @@ pub enum Error {
     /// It does not name a server and a bucket.
     #[error("`{0}` is not the address of a bucket\nhint: give one like https://s3.example.com:7480/hawser")]
     Address(String),
+    /// It goes on after the bucket's name.
+    #[error(
+        "`{0}` names a folder in a bucket\nhint: give each site a bucket of its own, as https://HOST[:PORT]/BUCKET"
+    )]
+    Folder(String),
     /// The environment lacks them.
     #[error("there are no keys for the bucket\nhint: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")]
     NoKeys,
@@ -52,11 +63,24 @@ pub struct S3 {
     /// How far the server's clock is ahead. A signature must go by that, and a node's may be days out.
     skew_seconds: AtomicI64,
     patience: Patience,
+    /// The server may be behind a slow line, and its bucket may be locked.
+    is_for_backups: bool,
 }
 
 impl S3 {
     /// The bucket at `http[s]://HOST[:PORT]/BUCKET`, with the keys and region that the environment gives.
     pub fn from_env(address: &str) -> Result<Self, Error> {
+        Self::new(address, false)
+    }
+
+    /// The same, for backups. Nobody waits for those, so only silence ends a request.
+    pub fn for_backups(address: &str) -> Result<Self, Error> {
+        let s3 = Self::new(address, true)?;
+        let is_whole_bucket = !s3.bucket.base_url().path().trim_matches('/').contains('/');
+        if is_whole_bucket { Ok(s3) } else { Err(Error::Folder(address.to_owned())) }
+    }
+
+    fn new(address: &str, is_for_backups: bool) -> Result<Self, Error> {
         let region = std::env::var("AWS_REGION").unwrap_or_else(|_| "us-east-1".to_owned());
         let bucket = parse(address, region).ok_or_else(|| Error::Address(address.to_owned()))?;
         #[expect(
@@ -72,7 +96,9 @@ impl S3 {
             .max_redirects(0)
             // The cluster is on the site's own network.
             .proxy(None)
-            .timeout_connect(Some(BLOB_DEADLINE))
+            .timeout_connect(Some(if is_for_backups { SILENCE_LIMIT } else { BLOB_DEADLINE }))
+            .timeout_per_read(is_for_backups.then_some(SILENCE_LIMIT))
+            .timeout_per_write(is_for_backups.then_some(SILENCE_LIMIT))
             .max_idle_connections(IDLE_CONNECTIONS)
             .max_idle_connections_per_host(IDLE_CONNECTIONS);
         let credentials = Credentials::from_env().ok_or(Error::NoKeys)?;
@@ -82,6 +108,7 @@ impl S3 {
             agent: config.build().into(),
             skew_seconds: 0.into(),
             patience: Patience::new(BLOB_DEADLINE..PACK_DEADLINE),
+            is_for_backups,
         })
     }
 
@@ -90,7 +117,7 @@ impl S3 {
         &self,
         method: Method,
         action: impl S3Action<'a>,
-        extra: Option<(HeaderName, String)>,
+        extra: &[(HeaderName, String)],
         body: Option<&[u8]>,
         deadline: Duration,
     ) -> io::Result<Option<Vec<u8>>> {
@@ -116,12 +143,19 @@ impl S3 {
         if status.is_client_error() && (learnt - assumed).abs() > BACKDATING_SECONDS / 2 {
             (status, answer) = attempt(learnt).map_err(ureq::Error::into_io)?;
         }
-        interpret(status, extra.is_some_and(|(name, _)| name == header::RANGE), answer)
+        interpret(status, extra.iter().any(|(name, _)| name == header::RANGE), answer)
     }
 
     fn store(&self, key: &str, condition: Option<(HeaderName, String)>, bytes: &[u8]) -> io::Result<()> {
-        let action = self.bucket.put_object(Some(&self.credentials), key);
-        let stored = self.send(Method::PUT, action, condition, Some(bytes), PACK_DEADLINE)?;
+        let (mut action, mut extra) =
+            (self.bucket.put_object(Some(&self.credentials), key), Vec::from_iter(condition));
+        // A bucket with Object Lock takes no object without a checksum.
+        if self.is_for_backups {
+            let sum = BASE64_STANDARD.encode(Md5::digest(bytes));
+            action.headers_mut().insert(CONTENT_MD5, sum.clone());
+            extra.push((HeaderName::from_static(CONTENT_MD5), sum));
+        }
+        let stored = self.send(Method::PUT, action, &extra, Some(bytes), PACK_DEADLINE)?;
         stored.map(drop).ok_or_else(|| ErrorKind::NotFound.into())
     }
 
@@ -130,7 +164,8 @@ impl S3 {
         request: Request<impl ureq::AsSendBody>,
         deadline: Duration,
     ) -> Result<ureq::http::Response<ureq::Body>, ureq::Error> {
-        self.agent.run(self.agent.configure_request(request).timeout_global(Some(deadline)).build())
+        let deadline = Some(deadline).filter(|_| !self.is_for_backups);
+        self.agent.run(self.agent.configure_request(request).timeout_global(deadline).build())
     }
 }
 
@@ -148,10 +183,10 @@ impl hawser_content::Bucket for S3 {
 
     fn get(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
         let action = self.bucket.get_object(Some(&self.credentials), key);
-        let Some(range) = range else { return self.send(Method::GET, action, None, None, PACK_DEADLINE) };
+        let Some(range) = range else { return self.send(Method::GET, action, &[], None, PACK_DEADLINE) };
         let range = format!("bytes={}-{}", range.start, range.end - 1);
         self.patience.with(format!("get {key} {range}"), |deadline| {
-            self.send(Method::GET, action, Some((header::RANGE, range)), None, deadline)
+            self.send(Method::GET, action, &[(header::RANGE, range)], None, deadline)
         })
     }
 
@@ -165,14 +200,14 @@ impl hawser_content::Bucket for S3 {
             if let Some(token) = token {
                 action.query_mut().insert("continuation-token", token);
             }
-            let send = |deadline| self.send(Method::GET, action, None, None, deadline);
+            let send = |deadline| self.send(Method::GET, action, &[], None, deadline);
             Ok(self.patience.with(request, send)?.unwrap_or_default())
         })
     }
 
     fn delete(&self, key: &str) -> io::Result<()> {
         let action = self.bucket.delete_object(Some(&self.credentials), key);
-        self.send(Method::DELETE, action, None, None, PACK_DEADLINE).map(drop)
+        self.send(Method::DELETE, action, &[], None, PACK_DEADLINE).map(drop)
     }
 }
 
@@ -212,7 +247,10 @@ fn interpret(status: StatusCode, is_ranged: bool, body: Vec<u8>) -> io::Result<O
         _ if is_full => ErrorKind::StorageFull,
         _ => ErrorKind::Other,
     };
-    Err(io::Error::new(kind, format!("the server answered {status} {code}")))
+    let reason = element(&text, "Message")
+        .filter(|it| !it.is_empty())
+        .map_or(String::new(), |it| format!(": {}", it.escape_debug()));
+    Err(io::Error::new(kind, format!("the server answered {status} {code}{reason}")))
 }
 
 #[cfg(test)]

@@ -29,6 +29,15 @@ pub(crate) fn print_config(share: Share) -> Result<()> {
 }
 
 pub(crate) fn config(Share { mount, share, windows_acls }: Share) -> Result<String> {
+    if let Some(found) = hawser_fs::locate(&mount)?
+        .filter(|found| !hawser_fs::without_links(&mount).is_ok_and(|it| it == found.mountpoint))
+    {
+        let (folder, top) = (mount.display(), found.mountpoint.display());
+        return Err(BadUsage(format!(
+            "{folder} is a folder in the tree, and only the whole can be shared; give --mount {top}"
+        ))
+        .into());
+    }
     let (mount, acl_module) = (plain_path(&mount)?, if windows_acls { "acl_xattr " } else { "" });
     Ok(format!(include_str!("samba.conf"), share = share, mount = mount, acl_module = acl_module))
 }

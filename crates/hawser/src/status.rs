@@ -192,6 +192,9 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
     if let Some((time, damaged)) = report.last_scrub.as_ref().zip(report.last_scrub_damaged) {
         writeln!(out, "Scrubbed   {}, and found {}", print::time(time), count(damaged, "damaged piece"))?;
     }
+    if let Some(time) = &report.last_backup {
+        writeln!(out, "Backed up  {}, on this node", print::time(time))?;
+    }
     for quota in report.quotas_nearly_full.iter().take(CHILDREN) {
         writeln!(out, "Quota      {}", crate::usage::spell_quota(quota))?;
     }

@@ -144,7 +144,7 @@ impl Home {
             mended.push(IDENTITY);
         }
         if format::parse(&on_disk(format::FILE)) != Some(format::CURRENT) {
-            self.replace(format::FILE, format::text().as_bytes(), 0o644)?;
+            replace(&self.dir, format::FILE, format::text().as_bytes(), 0o644)?;
             mended.push(format::FILE);
         }
         mended.iter().for_each(|file| tracing::warn!(file, "a damaged file was written again from memory"));
@@ -254,25 +254,29 @@ impl Home {
         })
     }
 
-    /// Durably and atomically.
     fn write<T: Serialize + ?Sized>(&self, name: &str, record: &T) -> Result<(), Error> {
-        let mut bytes = codec::encode(record);
-        bytes.extend(*blake3::hash(&bytes).as_bytes());
-        self.replace(name, &bytes, 0o600)
+        write(&self.dir, name, record)
     }
+}
 
-    fn replace(&self, name: &str, bytes: &[u8], mode: u32) -> Result<(), Error> {
-        let (path, next) = (self.dir.join(name), self.dir.join(format!("{name}.next")));
-        let replace = || {
-            let mut file =
-                OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&next)?;
-            file.write_all(bytes)?;
-            file.sync_all()?;
-            fs::rename(&next, &path)?;
-            self.handle.sync_all()
-        };
-        replace().map_err(at(&path))
-    }
+/// Stores a record for [`read`] in the data directory `dir`.
+pub(crate) fn write<T: Serialize + ?Sized>(dir: &Path, name: &str, record: &T) -> Result<(), Error> {
+    let mut bytes = codec::encode(record);
+    bytes.extend(*blake3::hash(&bytes).as_bytes());
+    replace(dir, name, &bytes, 0o600)
+}
+
+/// Durably and atomically.
+fn replace(dir: &Path, name: &str, bytes: &[u8], mode: u32) -> Result<(), Error> {
+    let (path, next) = (dir.join(name), dir.join(format!("{name}.next")));
+    let replace = || {
+        let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&next)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        fs::rename(&next, &path)?;
+        File::open(dir)?.sync_all()
+    };
+    replace().map_err(at(&path))
 }
 
 fn require_unused(dir: &Path) -> Result<(), Error> {
@@ -302,7 +306,7 @@ pub fn read_credentials(path: &Path) -> Result<Credentials, Error> {
     identity.map(|identity| identity.credentials).ok_or_else(|| at(path)(ErrorKind::NotFound.into()))
 }
 
-fn read<T: DeserializeOwned>(path: PathBuf) -> Result<Option<T>, Error> {
+pub(crate) fn read<T: DeserializeOwned>(path: PathBuf) -> Result<Option<T>, Error> {
     let bytes = match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         read => read.map_err(at(&path))?,

@@ -7,6 +7,7 @@ mod access;
 mod admission;
 mod alarms;
 mod annex;
+mod backups;
 mod beneath;
 mod bursts;
 mod changes;
@@ -43,6 +44,7 @@ mod usage;
 mod who;
 
 pub use alarms::{Alarm, AlarmKind};
+pub use backups::BackupNews;
 pub use changes::{ChangeReport, LogQuery, MAX_LISTED};
 pub use conflicts::Which;
 pub use control::{BackupSource, BundleWork, Client, Request, Response};

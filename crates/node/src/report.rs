@@ -113,6 +113,9 @@ pub struct SiteReport {
     /// What counts toward that so far.
     #[serde(default, with = "Added::<4924>")]
     pub link_budget_used_bytes: Option<u64>,
+    /// The moment shown by the last whole backup that was made on this node.
+    #[serde(default, with = "Added::<5118>")]
+    pub last_backup: Option<String>,
 }
 
 /// One node of the site.

@@ -62,6 +62,7 @@ impl Node {
             oldest_unsent: block_in_place(|| log.oldest_unsent()).map(|time| time.to_string()),
             disk_bytes: space.map(|it| it.total_bytes),
             disk_free_bytes: space.map(|it| it.free_bytes),
+            last_backup: self.backups.last_good().map(|it| it.to_string()),
             last_scrub: scrub.map(|it| it.at.to_string()),
             last_scrub_bytes: scrub.map(|it| it.bytes),
             last_scrub_damaged: scrub.map(|it| it.damaged),

@@ -11,7 +11,8 @@ use crate::packs::{Inventory, Packer, Spot};
 use crate::pages::Pages;
 use crate::{Error, Result, Vault};
 
-const PROGRESS: &str = "unfinished";
+/// Each note has a name of its own, since a key that guards against ransomware may neither delete nor replace.
+const PROGRESS: &str = "progress/";
 
 /// So many of the largest files are recognised under any name.
 const MOST_RECOGNISED: u64 = 1 << 20;
@@ -34,12 +35,18 @@ pub(super) struct Earlier<'a> {
     unfinished: Vec<Spot>,
     inventory: Inventory,
     large: Option<HashMap<Content, Spot>>,
+    /// The number of the backup that is being made.
+    pub number: u64,
+    /// How many notes of progress there have been for it.
+    notes: u64,
 }
 
 impl<'a> Earlier<'a> {
     pub fn find(vault: &'a Vault, numbers: &[u64], is_suspect: bool) -> Result<Self> {
         let (last, rows, catalogues, unfinished, inventory, large) = Default::default();
-        let mut earlier = Self { vault, is_suspect, last, rows, catalogues, unfinished, inventory, large };
+        let (number, notes) = (numbers.last().unwrap_or(&0) + 1, 0);
+        let mut earlier =
+            Self { vault, is_suspect, last, rows, catalogues, unfinished, inventory, large, number, notes };
         for number in numbers.iter().rev() {
             let taken = earlier.take_in(*number);
             if earlier.excusing(taken)?.is_some() {
@@ -62,7 +69,14 @@ impl<'a> Earlier<'a> {
     }
 
     fn take_in_progress(&mut self) -> Result<()> {
-        let Progress { catalogues, inventory } = self.vault.get_record(PROGRESS)?;
+        // A note for an earlier number may lead to what has been pruned since.
+        let prefix = format!("{PROGRESS}{:06}-", self.number);
+        let count = |(name, _): (String, u64)| name.strip_prefix(&prefix)?.parse::<u64>().ok();
+        let Some(notes) = self.vault.list(PROGRESS)?.into_iter().filter_map(count).max() else {
+            return Ok(());
+        };
+        self.notes = notes;
+        let Progress { catalogues, inventory } = self.vault.get_record(&self.name_of_note())?;
         let opened = catalogues.iter().map(|spot| Pages::open(self.vault, *spot).map(Catalogue));
         let opened = opened.collect::<Result<Vec<_>>>()?;
         self.take_in_inventory(inventory)?;
@@ -72,7 +86,9 @@ impl<'a> Earlier<'a> {
     }
 
     fn take_in_inventory(&mut self, spot: Spot) -> Result<()> {
-        let mut inventory = self.vault.read(spot)?;
+        let mut inventory: Inventory = self.vault.read(spot)?;
+        let pruned = self.excusing(self.vault.pruned_packs())?.unwrap_or_default();
+        inventory.retain(|pack, _| !pruned.contains(pack));
         for (pack, damage) in self.vault.check_inventory(&inventory)? {
             self.excusing::<()>(Err(damage))?;
             inventory.remove(&pack);
@@ -153,11 +169,17 @@ impl<'a> Earlier<'a> {
     pub fn note_progress(&mut self, packer: &mut Packer, catalogue: Spot) -> Result<()> {
         let catalogues = [&self.unfinished[..], &[catalogue]].concat();
         let progress = Progress { catalogues, inventory: self.take_stock(packer)? };
-        self.forget_progress()?;
-        self.vault.put_record(PROGRESS, &progress)
+        self.notes += 1;
+        self.vault.put_record(&self.name_of_note(), &progress)
     }
 
-    pub fn forget_progress(&self) -> Result<()> {
-        self.vault.delete(PROGRESS)
+    fn name_of_note(&self) -> String {
+        format!("{PROGRESS}{:06}-{:06}", self.number, self.notes)
+    }
+
+    /// Removes the notes, if the key may. Those that stay are small, and are never read again.
+    pub fn forget_progress(&self) {
+        let notes = self.vault.list(PROGRESS).unwrap_or_default();
+        let _ = notes.iter().try_for_each(|(name, _)| self.vault.delete(name));
     }
 }

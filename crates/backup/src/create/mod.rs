@@ -31,9 +31,7 @@ impl Vault {
         repair: bool,
         watcher: &mut dyn Watcher,
     ) -> Result<(Summary, u64)> {
-        let numbers = self.numbers()?;
-        let (number, mut earlier) =
-            (numbers.last().unwrap_or(&0) + 1, Earlier::find(self, &numbers, repair)?);
+        let mut earlier = Earlier::find(self, &self.numbers()?, repair)?;
         thread::scope(|scope| {
             let mut packer = Packer::new(self, scope);
             let mut tries = 1..=MOST_TRIES;
@@ -45,8 +43,9 @@ impl Vault {
                 }
                 earlier.add(&manifest)?;
             };
-            let summary = self.add_manifest(number, &manifest)?;
-            earlier.forget_progress().map(|()| (summary, packer.stored.values().sum()))
+            let summary = self.add_manifest(earlier.number, &manifest)?;
+            earlier.forget_progress();
+            Ok((summary, packer.stored.values().sum()))
         })
     }
 }

@@ -29,6 +29,34 @@ pub fn locate(path: &Path) -> io::Result<Option<Located>> {
     Ok(resolve(&mount_table()?, &std::path::absolute(path)?))
 }
 
+/// Where `path` leads. It need not exist.
+pub fn without_links(path: &Path) -> io::Result<PathBuf> {
+    let way = follow(&mount_table()?, &std::path::absolute(path)?);
+    way.map(|way| way.end).ok_or_else(|| rustix::io::Errno::LOOP.into())
+}
+
+/// Where the file system that holds `path` is mounted. The path must be [without links](without_links).
+pub fn mount_point_of(path: &Path) -> io::Result<PathBuf> {
+    Ok(innermost(mount_table()?.iter(), path).map_or_else(|| "/".into(), |mount| mount.mountpoint.clone()))
+}
+
+/// The mount points that `/etc/fstab` names.
+pub fn mount_points_in_fstab() -> io::Result<Vec<PathBuf>> {
+    let table = match fs::read("/etc/fstab") {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        table => table?,
+    };
+    let lines =
+        table.split(|byte| *byte == b'\n').map(<[u8]>::trim_ascii).filter(|line| !line.starts_with(b"#"));
+    let points =
+        lines.filter_map(|line| line.split(u8::is_ascii_whitespace).filter(|it| !it.is_empty()).nth(1));
+    Ok(points
+        .map(unescape)
+        .filter(|point| point.is_absolute())
+        .map(|point| without_links(&point).unwrap_or(point))
+        .collect())
+}
+
 /// Whether a mount on `mountpoint` would lie within `data_dir`, or cover any of it or of the way to it.
 /// The node would then wait for itself. Neither path need exist.
 pub fn overlaps(mountpoint: &Path, data_dir: &Path) -> io::Result<bool> {

@@ -1,10 +1,10 @@
 //! Both ends of the conversation of `hawser backup create`.
 //!
-//! The node only reads. The command line writes the backup, with its own rights, keys and memory, so a disk that hangs
+//! The node only reads the tree. The command line writes the backup, with its own rights, keys and memory, so a disk that hangs
 //! holds up nothing here.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,9 +20,9 @@ use tokio::task::block_in_place;
 use super::answer::{ADMINISTRATORS_ONLY, text};
 use super::socket::read_request;
 use super::{ANOTHER_VERSION, Client, Request, Response, frame, serving};
-use crate::Error;
 use crate::access::Caller;
 use crate::serve::{Node, Starting};
+use crate::{BackupNews, Error};
 
 /// The store cannot free what a backup's moment still shows, so a caller that holds one may be silent only this long.
 const SILENCE_LIMIT: Duration = Duration::from_secs(900);
@@ -35,6 +35,13 @@ enum BackupQuestion {
     Begin(Option<Mark>),
     Rows,
     Blobs(Vec<BlobId>),
+    /// The turn lasts as long as the conversation.
+    TakeTurn {
+        place: String,
+        waits: bool,
+    },
+    MountPoints,
+    Note(BackupNews),
 }
 
 /// A running node, as what a backup is made from.
@@ -45,6 +52,21 @@ impl BackupSource {
     pub fn open(dir: &Path) -> Result<Self, Error> {
         let mut client = Client::ask(dir, &Request::Backup)?;
         client.next(None).map(|_| Self(client))
+    }
+
+    /// Keeps the node's other backups out of `place`. False if one is there, and the caller does not wait.
+    pub fn take_turn(&mut self, place: String, waits: bool) -> Result<bool, Error> {
+        self.0.go_on(&BackupQuestion::TakeTurn { place, waits })
+    }
+
+    /// Where the disks of the node's earlier backups were mounted.
+    pub fn mount_points(&mut self) -> Result<Vec<PathBuf>, Error> {
+        self.0.go_on(&BackupQuestion::MountPoints)
+    }
+
+    /// Has the node remember a backup.
+    pub fn note(&mut self, news: BackupNews) -> Result<(), Error> {
+        self.0.go_on(&BackupQuestion::Note(news))
     }
 
     fn ask<T: DeserializeOwned>(&mut self, question: &BackupQuestion) -> hawser_backup::Result<T> {
@@ -70,6 +92,7 @@ pub(super) async fn converse(mut stream: UnixStream, caller: &Caller, node: &Sta
     let node = if caller.is_administrator() { serving(node) } else { Err(ADMINISTRATORS_ONLY.to_owned()) };
     stream.write_all(&frame(&node.as_ref().map(|_| Response::Done))).await?;
     let (Ok(node), mut pieces) = (node, None) else { return Ok(()) };
+    let mut turn = None;
     loop {
         let limit = if pieces.is_some() { SILENCE_LIMIT } else { Duration::MAX };
         let answer = match codec::decode(&tokio::time::timeout(limit, read_request(&mut stream)).await??) {
@@ -83,6 +106,16 @@ pub(super) async fn converse(mut stream: UnixStream, caller: &Caller, node: &Sta
                 frame(&Ok::<_, String>(piece))
             }
             Ok(BackupQuestion::Blobs(ids)) => frame(&node.blobs_for_backup(&ids).await),
+            Ok(BackupQuestion::TakeTurn { place, waits }) => {
+                drop(turn);
+                turn = node.backups.take_turn(place, waits).await;
+                frame(&Ok::<_, String>(turn.is_some()))
+            }
+            Ok(BackupQuestion::MountPoints) => frame(&Ok::<_, String>(node.backups.mount_points())),
+            Ok(BackupQuestion::Note(news)) => {
+                block_in_place(|| node.backups.note(news));
+                frame(&Ok::<_, String>(()))
+            }
             Err(error) => frame(&Err::<(), _>(format!("{ANOTHER_VERSION}: {error}"))),
         };
         tokio::time::timeout(limit, stream.write_all(&answer)).await??;

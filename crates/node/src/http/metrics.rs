@@ -29,6 +29,7 @@ const OF_SITE: &[Metric<SiteReport>] = &[
     ("disk_size_bytes", "The size of this node's disk, less its reserve", |it| it.disk_bytes),
     ("disk_free_bytes", "What saves may still use of it", |it| it.disk_free_bytes),
     ("damaged_blobs", "Pieces of content on this node that are damaged, and not yet repaired", |it| Some(it.damaged_blobs)),
+    ("last_backup_timestamp_seconds", "The moment shown by the last whole backup that was made on this node", |it| seconds(&it.last_backup)),
     ("last_scrub_timestamp_seconds", "When this node last finished reading all that it stores", |it| seconds(&it.last_scrub)),
     ("last_scrub_bytes", "What that scrub read", |it| it.last_scrub_bytes),
     ("last_scrub_damaged_blobs", "What it found damaged or lost, repaired since or not", |it| it.last_scrub_damaged),

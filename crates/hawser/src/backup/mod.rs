@@ -1,20 +1,21 @@
 //! `hawser backup`.
 
+mod place;
+
 use std::io::Write;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use hawser_backup::{Directory, Key, Summary, Vault, Watcher};
-use hawser_node::{BackupSource, Rebuild};
+use hawser_backup::{Key, Summary, Vault, Watcher};
+use hawser_node::{BackupNews, BackupSource, Rebuild};
 
-use crate::args::{BadUsage, Own, Port, Running, address};
+use crate::args::{Own, Port, Running, address};
 use crate::ask::{find, names_of};
-use crate::bundle::outside_the_tree;
 use crate::escape::{plain, progress, say, stdout};
 use crate::print::{self, count, size};
 use crate::run::{dialable, keep_files_private, suggest_serving};
+use place::Place;
 
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 const REPAIR: &str = "at the site, `hawser backup create --repair` adds a sound backup";
@@ -35,6 +36,20 @@ pub(crate) enum Command {
         /// Read all that is shared with earlier backups, and store again what is damaged
         #[arg(long)]
         repair: bool,
+        /// Go ahead, although the disk that used to be mounted above the directory is not there
+        #[arg(long)]
+        no_disk: bool,
+    },
+    /// Remove old backups, and free the room that only they use. It needs no node
+    Prune {
+        #[command(flatten)]
+        place: Place,
+        /// How many of the newest stay
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+        keep: u32,
+        /// Go ahead. Without this it only says what would go
+        #[arg(long)]
+        yes: bool,
     },
     /// List the backups
     List {
@@ -80,15 +95,6 @@ pub(crate) enum Command {
 }
 
 #[derive(clap::Args)]
-pub(crate) struct Place {
-    /// A directory, or a bucket as http[s]://HOST[:PORT]/BUCKET
-    dest: PathBuf,
-    /// The backups are encrypted, with the age identity in this file
-    #[arg(long, value_name = "FILE", env = "HAWSER_BACKUP_KEY")]
-    key: Option<PathBuf>,
-}
-
-#[derive(clap::Args)]
 pub(crate) struct Which {
     #[command(flatten)]
     place: Place,
@@ -97,31 +103,14 @@ pub(crate) struct Which {
     number: Option<u64>,
 }
 
-impl Place {
-    fn open(&self, may_make: bool) -> Result<Vault> {
-        let key = self.key.as_deref().map(Key::read).transpose()?;
-        let open = if may_make { Vault::open_or_make } else { Vault::open };
-        let url = self.dest.to_str().filter(|it| it.contains("://"));
-        let bucket =
-            url.map(hawser_bucket::S3::from_env).transpose().map_err(|error| BadUsage(error.to_string()))?;
-        Ok(match bucket {
-            Some(bucket) => open(Arc::new(bucket), key),
-            None if may_make => open(
-                Arc::new(Directory::for_writing(outside_the_tree(vec![self.dest.clone()])?.remove(0))?),
-                key,
-            ),
-            None => open(Arc::new(Directory(self.dest.clone())), key),
-        }?)
-    }
-}
-
 pub(crate) fn run(command: Command) -> Result<()> {
     let screen = &mut Screen { bytes: 0, shown_at: Instant::now(), complaints: 0 };
     match command {
-        Command::Create { place, node, repair } => create(&place, node, repair, screen),
-        Command::List { place, json } => list(&place.open(false)?, json),
+        Command::Create { place, node, repair, no_disk } => create(&place, node, repair, no_disk, screen),
+        Command::Prune { place, keep, yes } => prune(&place.open()?, keep, yes, screen),
+        Command::List { place, json } => list(&place.open()?, json),
         Command::Verify(Which { place, number }) => {
-            let vault = place.open(false)?;
+            let vault = place.open()?;
             let backup = vault.backup(number)?;
             screen.show(|screen| backup.verify(screen))?;
             let summary = backup.summary();
@@ -134,7 +123,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             Ok(writeln!(stdout(), "Sound: {}.", describe(&summary))?)
         }
         Command::Restore { which: Which { place, number }, path, to } => {
-            let (vault, path) = (place.open(false)?, path.unwrap_or_default());
+            let (vault, path) = (place.open()?, path.unwrap_or_default());
             let (backup, only) = (vault.backup(number)?, names_of(&path, &path)?);
             let made = screen.show(|screen| backup.extract(&only, &to, screen))?;
             say!("Restored {} from {}.", count(made, "item"), describe(&backup.summary()));
@@ -142,7 +131,7 @@ pub(crate) fn run(command: Command) -> Result<()> {
             Ok(())
         }
         Command::Rebuild { which: Which { place, number }, node, listen, advertise, yes } => {
-            let vault = place.open(false)?;
+            let vault = place.open()?;
             let backup = vault.backup(number)?;
             let (plan, summary) = (Rebuild::plan(&backup)?, backup.summary());
             say!("This is {}.", describe(&summary));
@@ -169,21 +158,52 @@ pub(crate) fn run(command: Command) -> Result<()> {
     }
 }
 
-fn create(place: &Place, node: Running, repair: bool, screen: &mut Screen) -> Result<()> {
-    let (mut source, vault) = (BackupSource::open(&find(node)?)?, place.open(true)?);
+fn create(place: &Place, node: Running, repair: bool, no_disk: bool, screen: &mut Screen) -> Result<()> {
+    let (mut source, key, target) = (BackupSource::open(&find(node)?)?, place.read_key()?, place.target()?);
+    let address = target.address();
+    if !source.take_turn(address.clone(), false)? {
+        say!("Waiting for another backup into {} to end.", plain(&address));
+        source.take_turn(address.clone(), true)?;
+    }
+    let used = source.mount_points()?;
+    if !no_disk {
+        target.require_disk(&used)?;
+    }
+    let (mount_point, given_up) = (target.mount_point()?, target.absent_disks(&used)?);
+    // The disk is remembered first, since it may go away before this backup has ended.
+    source.note(BackupNews::Begun { mount_point, given_up })?;
+    let vault = target.open(key)?;
     let (made, stored) =
         screen.show(|screen| vault.back_up(&mut source, repair, screen)).map_err(|error| match error {
             hawser_backup::Error::Damaged(..) => anyhow!("{error}\nhint: {REPAIR}"),
             other => other.into(),
         })?;
     writeln!(stdout(), "Made {}. It has added {}.", describe(&made), size(stored))?;
+    if made.number == 1 {
+        say!("It is the first in {}.", plain(&address));
+    }
     if made.number == 1 && place.key.is_none() {
         say!("It is not encrypted, and holds every file and the site's keys. Guard it like the server.");
     }
     if made.lacking > 0 {
         bail!("it lacks {}\nhint: run `hawser verify`, and then this again", count(made.lacking, "file"));
     }
-    Ok(())
+    Ok(source.note(BackupNews::Whole(made.made))?)
+}
+
+fn prune(vault: &Vault, keep: u32, yes: bool, screen: &mut Screen) -> Result<()> {
+    let plan = screen.show(|screen| vault.plan_pruning(keep as usize, screen))?;
+    let which = match plan.numbers[..] {
+        [] => "no backup".to_owned(),
+        [only] => format!("backup {only}"),
+        [first, .., last] => format!("backups {first} to {last}"),
+    };
+    if !yes {
+        say!("This would remove {which}, and free {}.", size(plan.bytes()));
+        bail!("nothing has been done\nhint: run this again with --yes");
+    }
+    plan.carry_out()?;
+    Ok(writeln!(stdout(), "Removed {which}, which has freed {}.", size(plan.bytes()))?)
 }
 
 fn list(vault: &Vault, json: bool) -> Result<()> {
