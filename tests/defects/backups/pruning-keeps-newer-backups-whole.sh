@@ -12,7 +12,7 @@ place=http://127.0.0.1:$port/backups
 init_lone_node; must start_lone_node
 add() { works backup create "$place" --data "$D"; }
 numbers() { backup list "$place" --json | sed -n 's/.*"number": \([0-9]*\).*/\1/p' | xargs; }
-is_forgotten() { save "$M/tick" $RANDOM && ! "$HAWSER" history "$M/scan" --json | grep -q '"size"'; }
+is_forgotten() { save "$M/tick" "$RANDOM" && ! "$HAWSER" history "$M/scan" --json | grep -q '"size"'; }
 
 must "$HAWSER" retention 1s --yes --data "$D"
 must dd if=/dev/urandom of="$M/model" bs=1M count=12 conv=fsync
