@@ -22,7 +22,7 @@ pub(crate) struct Place {
 
 /// A place that a backup is about to be added to.
 pub(super) enum Target {
-    Bucket(S3),
+    Bucket(Arc<S3>),
     /// With no symbolic link in its path.
     Directory(PathBuf),
 }
@@ -39,7 +39,7 @@ impl Place {
 
     pub(super) fn target(&self) -> Result<Target> {
         if let Some(bucket) = self.bucket()? {
-            return Ok(Target::Bucket(bucket));
+            return Ok(Target::Bucket(bucket.into()));
         }
         if seems_remote(&self.dest) {
             bail!(BadUsage(format!(
@@ -101,7 +101,7 @@ impl Target {
     /// Makes the place, if it has no backups yet.
     pub fn open(self, key: Option<Key>) -> Result<Vault> {
         Ok(match self {
-            Self::Bucket(bucket) => Vault::open_or_make(Arc::new(bucket), key)?,
+            Self::Bucket(bucket) => Vault::open_or_make(bucket, key)?,
             Self::Directory(dir) => Vault::open_or_make(Arc::new(Directory::for_writing(dir)?), key)?,
         })
     }
