@@ -595,8 +595,13 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 
 `open-log-lost-on-clean-stop` now signals its logger only if that still runs. Its workload and check are unchanged. **No verdict.**
 
-## With the proof of bytes
+## Sets of values
 
 | Test | Change | Verdict |
 |---|---|---|
+| `merged-file-regains-removed-attribute-by-other-ways` | The same story. It demanded that removing a merged file's `user.common` end both sites' values, of which only one could be read. It now demands exactly one copy, with the other value | Awaits a verdict |
+| The reference model | It merges attributes with the product's `merge_xattrs`, where it had its own "greater value". The unit tests of `xattr_values.rs` check that function on all small sets | Awaits a verdict |
+
+## With the proof of bytes
+
 | `mirror-takes-lost-file-for-deleted`, `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence` | They need a save that is lost whole, and got it from one bad sector, which was a bug. The pack now loses all from that sector on. Stories and verdicts are unchanged | Awaits a verdict |
