@@ -23,8 +23,27 @@ stored and damaged, like any file that rots later. One that nobody names goes at
 A version whose top list has left no trace in the packs, and is not in the index, cannot be told from one that this node never had. If it is shown, it is
 reported as lost. If it is old, a backup passes over it.
 
+## One function, three answers
+
+`Store::prove` answers *proven*, *lacks* or *unknown*, for the evidence that its caller asks for. It replaces `find_damage_in`, `find_all_damage_in`, `holds_sound`,
+and the tests that retirements, restores, seeds and imports had of their own.
+
+- **Another site's work** is read by each node that counts toward its majority, from the bucket too. Proving it only at the primary would be cheaper, but any site may become that.
+  So an edit of a large file now costs a reading of all of it. Versions that need the bucket are secured apart, and a batch that fails is halved until only those at fault wait.
+- **A save that is made here** is not held up for a bucket, or refused for old damage in the parts that it leaves alone. It gives up no other copy.
+- **An import** would have to read the whole tree at each pass. It lists the bucket once instead, which finds lost and short objects, but not rot within one.
+- **Retiring an absent site** assumed that authors have what they saved, unless they said otherwise. Now every version that the primary cannot prove must be proven by a site within reach.
+
+## Ready means that the disk and the mount answer
+
+A real save would put a file into the tree. So `/ready` syncs a change to a directory's time, and has the gate call `statfs` on the mount (`node/src/vitals.rs`).
+`status` is asked too often to wait for a sync. It goes by two cheap probes that run all the time, and by the age of the flush that is under way.
+
 ## The bugs that it ends
 
 - `node-that-saw-its-damage-counts-as-whole`: a rebuilt index listed bad records as held.
 - `bad-sector-hides-whole-of-last-save`, `mended-sectors-file-is-late`: a list with one bad chunk was dropped as unfinished.
 - `backup-forgets-damaged-history-after-restart`: that was remembered until the next start.
+- `primary-commits-save-that-its-bucket-has-lost`, `import-passes-over-what-bucket-has-lost`: whatever was in a bucket counted as sound.
+- `retiring-drops-version-of-absent-author`, and K17 (`retiring-drops-history-that-full-disk-gave-up`): a site that was away, or had thinned its history, counted as having it.
+- `hung-disk-passes-for-healthy`, `paused-gate-passes-for-ready`: readiness asked only the site log.

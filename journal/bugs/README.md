@@ -2,7 +2,7 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (23)
+## Tried, and still open (22)
 
 - [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
@@ -19,7 +19,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [programs-directory-lock-holds-on-one-node](programs-directory-lock-holds-on-one-node.md): Two nodes can hold the lock on a directory that no shell has opened
 - [renamed-copy-leaves-name-missing](renamed-copy-leaves-name-missing.md): If a conflict copy is renamed before the primary has the original's bytes, the original's name is missing until they land
 - [restored-site-repeats-renamed-file](restored-site-repeats-renamed-file.md): A restored site repeats a new file that has since been renamed
-- [retiring-drops-version-of-absent-author](retiring-drops-version-of-absent-author.md): Retiring an absent site drops the last copy of an old version whose author is away, and has lost it
 - [samba-never-answers-refused-flush](samba-never-answers-refused-flush.md): Samba never answers a flush that has failed
 - [save-under-other-spelling-undoes-move](save-under-other-spelling-undoes-move.md): A save under another spelling undoes another site's move
 - [second-git-gc-takes-vessels-own-commits](second-git-gc-takes-vessels-own-commits.md): After a second `git gc` ashore, a vessel's repository has no commits until the second pack has arrived
@@ -28,7 +27,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (36)
+## Open, and not reached (35)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
@@ -49,7 +48,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [opened-database-lands-without-its-log](opened-database-lands-without-its-log.md): A database that is opened while its log is on its way lacks commits at other sites until it has crossed again
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
 - [pause-hides-new-file-until-saved](pause-hides-new-file-until-saved.md): After a pause, a file that was only created has no name until it is saved
-- [primary-commits-save-that-its-bucket-has-lost](primary-commits-save-that-its-bucket-has-lost.md): The primary calls a save committed whose bytes its bucket had lost before
 - [rename-during-pause-parts-file-from-its-save](rename-during-pause-parts-file-from-its-save.md): A rename during a pause parts a file from its save
 - [rescued-backup-gets-next-backups-bytes](rescued-backup-gets-next-backups-bytes.md): A backup that is renamed to keep it gets the bytes of another site's next backup
 - [restore-leaves-attributes-copy](restore-leaves-attributes-copy.md): `restore --at` leaves a later conflict copy of an attribute
@@ -67,7 +65,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (853)
+## Fixed (856)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -442,6 +440,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [new-databases-journal-empties-its-namesake](new-databases-journal-empties-its-namesake.md): A new database's journal emptied another site's of the same name
 - [new-disk-forgets-lost-lock](new-disk-forgets-lost-lock.md): After its node's disk was replaced, a program that had lost its lock could save
 - [new-disk-forgets-stale-editor](new-disk-forgets-stale-editor.md): After its node's disk was replaced, an editor overwrote a version that it had not seen
+- [new-disk-in-site-of-two-never-catches-up](new-disk-in-site-of-two-never-catches-up.md): A new disk in a site of two nodes waits for ever
 - [new-disks-drop-history](new-disks-drop-history.md): Replacing a fairly full site's disks drops protected versions
 - [new-node-follows-before-it-has-the-files](new-node-follows-before-it-has-the-files.md): A new node was a follower without what was saved during its copy
 - [new-node-forgets-samba-editor](new-node-forgets-samba-editor.md): An editor behind Samba replaced a version that it never saw, through a node that had joined since it read the file
@@ -550,6 +549,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [power-cut-forgets-samba-editor](power-cut-forgets-samba-editor.md): After a lone node's power cut, a stale editor behind Samba leaves no copy
 - [power-cut-while-a-node-joins-forks-the-site](power-cut-while-a-node-joins-forks-the-site.md): A power cut while a node joined forked the site
 - [previews-keep-what-should-be-gone](previews-keep-what-should-be-gone.md): With previews, a site kept a save or a copy that the simulator expected to be gone
+- [primary-commits-save-that-its-bucket-has-lost](primary-commits-save-that-its-bucket-has-lost.md): The primary calls a save committed whose bytes its bucket had lost before
 - [private-work-is-not-moved-out](private-work-is-not-moved-out.md): `restore --at` can move a folder out of a private one, with a new file in it that is still open
 - [program-starts-beside-writer-on-another-node](program-starts-beside-writer-on-another-node.md): A program can be started while another node has its file open for writing
 - [program-that-copies-its-database-sends-live-log](program-that-copies-its-database-sends-live-log.md): A program that copies its own database sends its live log to other sites
@@ -712,6 +712,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [retiring-deletes-renamed-file](retiring-deletes-renamed-file.md): Retiring a site deleted a file that it had edited and renamed over another
 - [retiring-drops-only-sound-copy](retiring-drops-only-sound-copy.md): Retiring a site drops the only sound copy of a file
 - [retiring-drops-only-sound-old-version](retiring-drops-only-sound-old-version.md): Retiring a site drops the only sound copy of a deleted file
+- [retiring-drops-version-of-absent-author](retiring-drops-version-of-absent-author.md): Retiring an absent site drops the last copy of an old version whose author is away, and has lost it
 - [retiring-drops-version-that-site-only-fetched](retiring-drops-version-that-site-only-fetched.md): Retiring an absent site dropped the last copy of an old version that another site had saved
 - [retiring-is-refused-for-versions-site-never-had](retiring-is-refused-for-versions-site-never-had.md): An absent site could not be retired because of versions that it never had
 - [retiring-is-refused-with-nothing-to-lose](retiring-is-refused-with-nothing-to-lose.md): Retiring a lost site is refused although nothing would leave with it

@@ -1,4 +1,4 @@
-//! Finding the damage in one file.
+//! Finding the damage in one file, for a [proof](crate::proof).
 
 use std::collections::HashSet;
 use std::ops::ControlFlow;
@@ -8,7 +8,7 @@ use hawser_model::Content;
 
 use crate::blob::Node;
 use crate::list::Child;
-use crate::read::Step;
+use crate::read::{Placed, Step};
 use crate::record::Location;
 use crate::record::Position;
 use crate::{BlobId, Error, Result, Store, list};
@@ -19,37 +19,35 @@ const READERS: usize = 4;
 /// A bucket is slow to answer each request.
 const BUCKET_READERS: usize = 16;
 
+/// What reading a file's records has shown.
+#[derive(Default)]
+pub(crate) struct Reading {
+    /// They are among [`Store::damaged`] too.
+    pub bad: Vec<BlobId>,
+    /// Some are in a bucket, and have not been read.
+    pub has_left_out: bool,
+}
+
 impl Store {
-    /// Reads the records of a content that is held, and returns the blobs that are bad. They are among
-    /// [`Self::damaged`] too. It leaves alone what has moved to a bucket, which may not answer.
-    ///
     /// It fails with [`Error::Invalid`] if a blob has another size than the content, or a list, claims for it.
-    pub fn find_damage_in(&self, content: Content) -> Result<Vec<BlobId>> {
-        self.find_damage_unless(content, |location| self.0.packs.is_remote(location.at.pack))
-    }
-
-    /// Likewise, but it reads what is in a bucket too. That is for whoever is about to give up another copy.
-    pub fn find_all_damage_in(&self, content: Content) -> Result<Vec<BlobId>> {
-        self.find_damage_unless(content, |_| false)
-    }
-
-    fn find_damage_unless(
-        &self,
-        content: Content,
-        is_trusted: impl Fn(Location) -> bool,
-    ) -> Result<Vec<BlobId>> {
+    pub(crate) fn read_records(&self, content: Content, reads_bucket: bool) -> Result<Reading> {
         let new_from = self.0.assembled.take(content.into());
-        let (mut bad, mut opened) = (Vec::new(), HashSet::new());
+        let (mut reading, mut opened) = (Reading::default(), HashSet::new());
         let mut stack = Vec::from_iter((content != Content::EMPTY).then(|| Child::from(content)));
         while let Some(child @ Child { id, size }) = stack.pop() {
             let is_sound = match self.find(id)? {
                 _ if list::zeros(id).is_some() => self.node_once(child).map(|_| true)?,
                 None => false,
-                Some(location) if is_trusted(location) => true,
+                Some(location) if !reads_bucket && self.0.packs.is_remote(location.at.pack) => {
+                    reading.has_left_out = true;
+                    true
+                }
                 Some(location) if location.level == 0 && self.is_sound_chunk(child)? => true,
                 Some(_) if !opened.insert((id, size)) => true,
-                Some(location) => match self.node_once(child) {
-                    Ok(Node::List(list)) if list.level() == 1 && self.0.packs.is_remote(location.at.pack) => {
+                Some(_) => match self.node_once(child) {
+                    Ok(Node::List(list))
+                        if list.level() == 1 && reads_bucket && self.has_any_in_bucket(list.children()) =>
+                    {
                         let is_sound = |chunk| self.is_sound_chunk(chunk).unwrap_or(false);
                         stack.extend(all_but(list.children(), BUCKET_READERS, &is_sound));
                         true
@@ -69,10 +67,28 @@ impl Store {
             };
             if !is_sound {
                 self.note_damage(id);
-                bad.push(id);
+                reading.bad.push(id);
             }
         }
-        Ok(bad)
+        Ok(reading)
+    }
+
+    fn has_any_in_bucket(&self, blobs: &[Child]) -> bool {
+        let is_remote = |at: Location| self.0.packs.is_remote(at.at.pack);
+        self.bucket_state().is_some()
+            && blobs.iter().any(|it| self.locate(it.id).is_ok_and(|at| at.is_some_and(is_remote)))
+    }
+
+    /// Whether a proof of `content` has to read from a bucket. Finding out does not.
+    pub fn is_partly_in_bucket(&self, content: Content) -> bool {
+        let in_bucket = &mut |at: Placed| match at {
+            _ if self.has_any_in_bucket(&[at.child]) => ControlFlow::Break(()),
+            _ if at.is_hole() => ControlFlow::Continue(Step::Over),
+            _ => ControlFlow::Continue(Step::Into),
+        };
+        self.bucket_state().is_some()
+            && (self.has_any_in_bucket(&[content.into()])
+                || self.without_waiting().walk(content, in_bucket).is_ok_and(|found| found.is_some()))
     }
 
     fn is_sound_chunk(&self, Child { id, size }: Child) -> Result<bool> {

@@ -33,6 +33,9 @@ pub enum Error {
     /// The blob is in the bucket, and that does not answer.
     #[error("the bucket does not answer")]
     BucketDown,
+    /// The caller has asked that the bucket be left alone.
+    #[error("it is in the bucket, and has not been read")]
+    InBucket,
     /// The operating system refused.
     #[error("the content store failed: {0}")]
     Io(io::Error),

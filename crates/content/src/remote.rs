@@ -150,6 +150,23 @@ impl Remote {
         self.note(got.and_then(|got| if got.is_some() { Ok(got) } else { self.find_marker().map(|()| None) }))
     }
 
+    /// The packs that the bucket has lost some of, each with the length that is left.
+    pub fn lost_packs(&self) -> io::Result<BTreeMap<PackId, u64>> {
+        let mut due = self.lengths.read().clone();
+        self.doubt_listing();
+        let listed = self.note(self.find_marker().and_then(|()| forgotten::listed(&self.options)))?;
+        let left = BTreeMap::from_iter(listed.into_iter().map(|(pack, _, length)| (pack, length)));
+        let left_of = |pack: &PackId| left.get(pack).copied().unwrap_or(0);
+        due.retain(|pack, length| left_of(pack) < *length && self.length(*pack).is_some());
+        let mut lost = BTreeMap::new();
+        for (pack, length) in due {
+            // A listing may be out of date.
+            let is_whole = self.try_get(pack, Some(length - 1..length))?.is_some_and(|end| !end.is_empty());
+            lost.extend((!is_whole).then(|| (pack, left_of(&pack))));
+        }
+        Ok(lost)
+    }
+
     /// Asks until the bucket answers.
     pub fn get(&self, pack: PackId, range: Option<Range<u64>>) -> Option<Vec<u8>> {
         loop {

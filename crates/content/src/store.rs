@@ -176,7 +176,7 @@ impl Store {
         Pin::new(&self.0.pins, id)
     }
 
-    /// Whether all of `content` has been stored here. Some of it may have been damaged since.
+    /// Whether all of `content` has been stored here. Some of it may have been damaged since: see [`Self::prove`].
     pub fn holds(&self, content: Content) -> Result<bool> {
         Ok(content == Content::EMPTY || self.has(content.into())?)
     }

@@ -105,6 +105,8 @@ pub async fn import(
     progress: &watch::Sender<Progress>,
 ) -> Result<(), Error> {
     site.fresh().await;
+    // Without an answer it stores again whatever is in the bucket.
+    drop(mending::check_bucket(site).await);
     let (sender, batches) = mpsc::channel(BATCHES_AHEAD);
     let reader = site.clone();
     let reading = tokio::task::spawn_blocking(move || {

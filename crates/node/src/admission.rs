@@ -58,6 +58,11 @@ impl Node {
             () = async { while !(is_own && self.lacks_majority()) { tokio::time::sleep(LOOK_EVERY).await } } => None,
             rows = self.fresh() => Some(rows?.cold_start()),
         };
+        if cold_start.is_none() && self.has_lost_its_only_partner() {
+            return Err("this site has two voters, and one alone cannot admit a node\n\
+                hint: start the other. If its disk is lost, run `hawser recover` here first, and then invite the new node"
+                .to_owned());
+        }
         // A joining node tries them in order, and this one is known to be up.
         let mut addresses = vec![self.identity.addresses.advertise.clone()];
         let others = self.site.nodes().into_iter().filter(|node| node.member.id != self.identity.node);
@@ -84,6 +89,12 @@ impl Node {
     fn lacks_majority(&self) -> bool {
         let voters = Vec::from_iter(self.site.nodes().into_iter().filter(|node| node.voter));
         voters.len() > 1 && 2 * voters.iter().filter(|node| node.applying).count() <= voters.len()
+    }
+
+    /// A newcomer stands in for a lost node only in elections. To make it a member takes a majority of the old ones.
+    fn has_lost_its_only_partner(&self) -> bool {
+        let voters = Vec::from_iter(self.site.nodes().into_iter().filter(|node| node.voter));
+        voters.len() == 2 && voters.iter().any(|node| node.role == Role::Down)
     }
 
     async fn loss_of_majority(&self) {

@@ -83,12 +83,14 @@ pub enum AlarmKind {
     UnknownLevel,
     /// Another node of this site has not answered for some time.
     NodeDown,
-    /// This node's disk fails writes, so saves on its mount wait or fail.
+    /// This node's disk fails writes or hangs, so saves on its mount wait or fail.
     DiskFailed,
     /// This node's tree is no longer at its mount point.
     Unmounted,
     /// This node cannot get the port that `--listen` names.
     NotListening,
+    /// This node's mount, or the gate that its reads pass, does not answer.
+    MountStuck,
 }
 
 impl AlarmKind {
@@ -117,6 +119,8 @@ impl Node {
         if self.site.log().is_disk_failing() || self.site.content().has_failed() {
             let message = "this node's disk has failed a write, so saves here wait or fail. See to the disk, then restart the node";
             return Some(AlarmKind::DiskFailed.because(message));
+        } else if let Some(hang) = self.hang() {
+            return Some(hang);
         }
         // A superseded node has unmounted the tree itself, and says so.
         let mountpoint = &self.covered.get().filter(|_| self.site.log().outdated_by().is_none())?.path;

@@ -1,8 +1,9 @@
 //! An administrator's changes to the fleet: its primary, and its members.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hawser_model::{FleetChange, Member, SiteId, SiteName, Succession};
+use hawser_model::{Content, FleetChange, Member, ObjectId, SiteId, SiteName, Succession};
 use hawser_replica::{Command, Log};
 use hawser_tree::View;
 use hawser_trust::Credentials;
@@ -13,6 +14,9 @@ use tokio::task::block_in_place;
 
 use crate::home::{Home, Identity};
 use crate::serve::Node;
+
+/// A refused retirement names so many of the versions that it would put at risk.
+const UNPROVEN_NAMED: usize = 20;
 
 /// A change to the fleet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,15 +77,27 @@ impl Node {
         progress: &watch::Sender<Waiting>,
     ) -> Result<String, String> {
         let name = name_of(&self.site.view().tree(), site);
+        let refusal = |error: &HistoryError, versions: &str| {
+            format!(
+                "{name} has not been retired: it may have old versions or deleted files that this site lacks, or files \
+                 that are damaged here, and {error}{versions}\n\
+                 hint: run this again once `hawser status` shows it as connected. If it is gone for good, add --lose-history"
+            )
+        };
         let fetched = match may_lose {
             true => self.wan.salvage_history_of(site, progress).await,
-            false => self.wan.fetch_history_of(site, Scrutiny::Read, progress).await,
+            false => self.wan.fetch_history_of(site, Scrutiny::Disk, progress).await,
         };
         match fetched {
             Ok(()) => Ok(String::new()),
-            Err(HistoryError::Away) if !may_lose && !self.wan.has_sole_history(site).await => Ok(format!(
-                "{name} did not answer. The old versions and deleted files that it saved are here or at other sites."
-            )),
+            Err(error @ HistoryError::Away) if !may_lose => {
+                match &self.wan.unproven_without(site).await[..] {
+                    [] => Ok(format!(
+                        "{name} did not answer. The old versions and deleted files that it saved are here or at other sites."
+                    )),
+                    versions => Err(refusal(&error, &block_in_place(|| self.list_unproven(versions)))),
+                }
+            }
             Err(error) if may_lose => Ok(format!(
                 "{name} may have old versions or deleted files that this site lacks, and {error}. Any that only it has \
                  can now be had only there, with `hawser history --cat`."
@@ -90,12 +106,19 @@ impl Node {
                 "{name} has not been retired: what it has and this site lacks could not be fetched: {why}\n\
                  hint: put that right, and run this again"
             )),
-            Err(error) => Err(format!(
-                "{name} has not been retired: it may have old versions or deleted files that this site lacks, or files \
-                 that are damaged here, and {error}\n\
-                 hint: run this again once `hawser status` shows it as connected. If it is gone for good, add --lose-history"
-            )),
+            Err(error) => Err(refusal(&error, "")),
         }
+    }
+
+    fn list_unproven(&self, versions: &[(ObjectId, Content)]) -> String {
+        let rows = self.site.view();
+        let label = |&(object, content): &(ObjectId, Content)| rows.tree().label_of(object, content);
+        let labels = BTreeSet::from_iter(versions.iter().take(UNPROVEN_NAMED).map(label));
+        let lines: String = labels.iter().map(|label| format!("\n  {}", label.escape_debug())).collect();
+        format!(
+            "\nNo site within reach has a sound copy of {} version(s), among them:{lines}",
+            versions.len()
+        )
     }
 
     /// Fails at a site that has been superseded, which no longer speaks for anybody.

@@ -40,6 +40,7 @@ mod unread;
 mod unsent;
 mod unshown;
 mod usage;
+mod vitals;
 mod who;
 
 pub use alarms::{Alarm, AlarmKind};

@@ -58,6 +58,8 @@ pub(crate) struct Node {
     pub(crate) fs: OnceLock<FileSystem>,
     /// The directory beneath the mount, once it is mounted.
     pub(crate) covered: OnceLock<Arc<hawser_fs::Covered>>,
+    /// Set once it is mounted.
+    pub(crate) vitals: OnceLock<crate::vitals::Vitals>,
     pub(crate) data: PathBuf,
     pub(crate) console: Option<Arc<Console>>,
     pub(crate) conflicts: ConflictCount,
@@ -215,6 +217,7 @@ impl Node {
             net: net.clone(),
             fs: OnceLock::new(),
             covered: OnceLock::new(),
+            vitals: OnceLock::new(),
             confined_tokens: Default::default(),
             unfinished: Default::default(),
             data: home.dir().into(),
@@ -272,6 +275,10 @@ impl Node {
             Err(error) => return error.into(),
         };
         self.covered.get_or_init(|| mounted.covered());
+        match crate::vitals::Vitals::start(home.dir(), Arc::downgrade(&gate)) {
+            Ok(vitals) => self.vitals.get_or_init(|| vitals),
+            Err(error) => return Error::Refused(format!("cannot start a thread: {error}")),
+        };
         let serve = async {
             self.site.ready().await;
             let departures = self.site.departures();

@@ -15,6 +15,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use ed25519_dalek::SigningKey;
+use hawser_content::Scrutiny;
 use hawser_model::{Content, Genesis};
 use hawser_site::{CONTENT_DIR, ROWS_DIR};
 use hawser_store::{Snapshot, Store};
@@ -124,12 +125,12 @@ fn require_bytes(rows: &Snapshot, content: &hawser_content::Store) -> Result<(),
 /// The manifest vouches for the packs as they are, so every blob is first checked against its own hash.
 fn find_damage(view: &View, content: &hawser_content::Store) -> Result<BTreeSet<String>, Error> {
     let mut damaged = BTreeSet::new();
-    content.scrub(None, u64::MAX)?;
-    let has_damage = || content.damage_found() > 0;
+    // The scrub may find more damage than the store remembers.
+    let is_sound = content.scrub(None, u64::MAX)?.damaged.is_empty();
+    let scrutiny = if is_sound { Scrutiny::Known } else { Scrutiny::Read };
     for Holding { object, needs, past, .. } in view.holdings(None) {
         for bytes in needs.iter().map(|(bytes, _)| *bytes).chain(past.iter().map(|past| past.content)) {
-            if content.is_stored(bytes.into())? && has_damage() && !content.find_damage_in(bytes)?.is_empty()
-            {
+            if content.is_stored(bytes.into())? && !content.prove(bytes, scrutiny).verdict()? {
                 damaged.insert(view.label_of(object, bytes));
             }
         }

@@ -54,7 +54,6 @@ use tokio::task::JoinSet;
 
 pub use bytes::{
     BytesError, Cargo, Damage, Departure, FullDisk, RoomSearch, Scrub, Scrubbed, SitePin, blocking,
-    holds_sound,
 };
 pub use census::{Breakdown, Growing, OverQuota, Quota, Sums};
 pub use changes::{Applied, Cache, Change, Changes};

@@ -412,6 +412,11 @@ impl SiteLog {
         self.node().store.writer().is_failing()
     }
 
+    /// How long the write of the log that is under way has taken.
+    pub fn disk_wait(&self) -> Duration {
+        self.node().store.writer().delay().so_far()
+    }
+
     /// How far this node has applied the log.
     pub fn applied(&self) -> watch::Receiver<Index> {
         self.node().machine.index.clone()

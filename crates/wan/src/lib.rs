@@ -29,8 +29,8 @@ use serde::{Deserialize, Serialize};
 
 pub use fetch::history::HistoryError;
 pub use fetch::hurry::Scope;
-pub use fetch::inherit::Scrutiny;
 pub use fetch::recall::RecallError;
+pub use hawser_content::Scrutiny;
 pub use links::delivery::Delivered;
 use links::gateway::Gateway;
 use links::{delivery, founding, twins, uplink};

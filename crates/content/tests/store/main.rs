@@ -11,7 +11,7 @@ mod whole_packs;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use hawser_content::{Assembly, Options, Purpose, Store};
+use hawser_content::{Assembly, Options, Proof, Purpose, Scrutiny, Store};
 use hawser_model::Content;
 use tempfile::TempDir;
 
@@ -39,6 +39,14 @@ fn noise(seed: u64, length: usize) -> Vec<u8> {
 #[track_caller]
 fn assert_reads(store: &Store, content: Content, expected: &[u8]) {
     assert!(store.read(content, 0, usize::MAX).unwrap() == expected, "{content:?} reads wrongly");
+}
+
+fn damage_in(store: &Store, content: Content) -> Vec<hawser_content::BlobId> {
+    match store.prove(content, Scrutiny::Read) {
+        Proof::Proven => Vec::new(),
+        Proof::Lacks(bad) if !bad.is_empty() => bad,
+        other => panic!("{other:?}"),
+    }
 }
 
 fn packs(dir: &Path) -> Vec<PathBuf> {

@@ -140,7 +140,7 @@ fn an_index_that_is_made_again_keeps_the_rest_of_a_file_with_a_bad_chunk() {
     flip(&pack, 300 * KIB);
     fs::remove_dir_all(dir.path().join("index")).unwrap();
     let store = open(dir.path());
-    assert_eq!(store.find_damage_in(content).unwrap().len(), 1);
+    assert_eq!(damage_in(&store, content).len(), 1);
     assert!(store.read(content, MIB as u64, usize::MAX).unwrap() == bytes[MIB..]);
     flip(&pack, 300 * KIB);
     assert_reads(&store, content, &bytes);
@@ -151,11 +151,11 @@ fn damage_is_found_in_a_file_that_several_threads_read() {
     let (dir, store) = new_store();
     let content = store.save(&noise(8, 65 * MIB)).unwrap().content;
     store.sync().unwrap();
-    assert_eq!(store.find_damage_in(content).unwrap(), []);
+    assert_eq!(damage_in(&store, content), []);
     for pack in &packs(dir.path())[..3] {
         (1..=3).for_each(|n| flip(pack, n * 300 * KIB));
     }
-    let mut found = store.find_damage_in(content).unwrap();
+    let mut found = damage_in(&store, content);
     found.sort();
     assert_eq!((found.len(), found), (9, store.verify(content).unwrap()));
 }
@@ -169,7 +169,7 @@ fn what_a_large_file_that_has_just_come_shares_with_an_older_one_is_read() {
     feed(&mut assembly, &from, usize::MAX);
     let _pin = assembly.finish();
     flip(&packs(dir.path())[0], 300 * KIB);
-    assert_eq!(store.find_damage_in(content).unwrap().len(), 1);
+    assert_eq!(damage_in(&store, content).len(), 1);
 }
 
 #[test]

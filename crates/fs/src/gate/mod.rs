@@ -59,6 +59,10 @@ enum Request {
     /// The reply is `Option<u32>`, with its thread.
     StartHerald,
     ActOut(Vec<Name>, At, News),
+    /// The reply is `bool`.
+    Ping {
+        asks_mount: bool,
+    },
 }
 
 /// Who waits for the reply to each request. `None` once the gate has ended.
@@ -99,6 +103,11 @@ impl Gate {
     /// Resolves if its process ends, which it does only if it is killed.
     pub async fn ended(&self) {
         drop(self.lives.clone().changed().await);
+    }
+
+    /// Whether it runs and, if it `asks_mount`, a call that it makes there is answered. It blocks while either hangs.
+    pub fn answers(&self, asks_mount: bool) -> bool {
+        self.ask(&Request::Ping { asks_mount }) == Some(true)
     }
 
     /// On return it guards every file that is opened on the mount, whose device this is. It blocks.
@@ -196,6 +205,10 @@ impl Duties {
                 let path = beneath(&self.mountpoint, &path);
                 let limit = |device: &Device| self.stand_ins.limit(&path, *device, dir, permit).ok();
                 codec::encode(&self.device.get().and_then(limit))
+            }
+            // The kernel never answers this call from its cache.
+            Request::Ping { asks_mount } => {
+                codec::encode(&(!asks_mount || rustix::fs::statfs(&self.mountpoint).is_ok()))
             }
             Request::StartHerald => codec::encode(&herald().map(|herald| herald.id)),
             Request::ActOut(path, at, news) => {

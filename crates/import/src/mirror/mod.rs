@@ -104,6 +104,7 @@ pub async fn mirror<F: Future<Output = HashSet<Ino>>>(
     progress: &watch::Sender<Progress>,
 ) -> Result<(), Error> {
     site.fresh().await;
+    crate::mending::check_bucket(site).await?;
     let (own_site, (caller, mut messages)) = (site.clone(), mpsc::channel(1));
     let pass = tokio::task::spawn_blocking(move || {
         let source = walk::Source::open(&mirror.source, &data)?;

@@ -38,7 +38,10 @@ async fn ready(State(node): State<Starting>) -> (StatusCode, String) {
         Some(node) if node.site.log().outdated_by().is_some() => "superseded".to_owned(),
         Some(node) if node.fresh().await.is_ok() => match tokio::task::block_in_place(|| node.own_fault()) {
             Some(fault) => fault.kind.to_string(),
-            None => return (StatusCode::OK, "ok\n".to_owned()),
+            None => match node.try_vitals().await {
+                Ok(()) => return (StatusCode::OK, "ok\n".to_owned()),
+                Err(kind) => kind.to_string(),
+            },
         },
         Some(node) if node.why_unusable().kind == AlarmKind::Behind => "behind".to_owned(),
         Some(_) => "no majority".to_owned(),

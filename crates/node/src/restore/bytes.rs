@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use hawser_content::Pin;
+use hawser_content::{Pin, Proof, Scrutiny};
 use hawser_model::{Body, Content};
 use hawser_site::blocking;
 use tokio::time::{Instant, sleep};
@@ -32,12 +32,13 @@ impl Restorer<'_> {
         let (site, mut mended) = (&self.node.site, Vec::new());
         let patience = if self.read(|view| view.members().len() > 1) { PATIENCE } else { Duration::ZERO };
         loop {
-            let store = site.content().without_waiting();
-            let found = blocking(move || store.find_all_damage_in(content)).await;
-            let mut bad = found.map_err(|error| format!("its bytes cannot be read: {error}"))?;
-            if bad.is_empty() {
-                return Ok(());
-            } else if bad.iter().any(|blob| mended.contains(blob)) {
+            let store = site.content().clone();
+            let mut bad = match blocking(move || store.prove(content, Scrutiny::Read)).await {
+                Proof::Proven => return Ok(()),
+                Proof::Lacks(bad) => bad,
+                Proof::Unknown(error) => return Err(format!("its bytes cannot be read: {error}")),
+            };
+            if bad.is_empty() || bad.iter().any(|blob| mended.contains(blob)) {
                 return Err(DAMAGED.into());
             }
             mended.extend_from_slice(&bad);

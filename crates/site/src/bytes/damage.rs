@@ -42,11 +42,6 @@ pub(super) struct Findings {
     searched_after: u64,
 }
 
-/// Whether all of `content` is in `store`, and none of it is known to be damaged.
-pub fn holds_sound(store: &Store, content: Content) -> content::Result<bool> {
-    Ok(store.holds(content)? && (store.damage_found() == 0 || !store.has_damage_in(content)?))
-}
-
 impl Site {
     /// What is known to be damaged on this node. It reads the paths from the disk.
     pub fn damage(&self) -> Damage {

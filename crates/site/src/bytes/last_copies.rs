@@ -5,17 +5,17 @@
 
 use std::collections::HashMap;
 
-use hawser_content::{self as content, Store};
+use hawser_content::{self as content, Scrutiny, Store};
 use hawser_model::{Content, NodeId, ObjectId, SiteId};
 use hawser_replica::Frontier;
 use hawser_tree::storage::{Key, Rows, Table, Txn};
 use hawser_tree::{Need, Past};
 use serde::{Deserialize, Serialize};
 
+use super::blocking;
 use super::fill::OBJECTS_PER_PAGE;
 use super::history::Horizon;
 use super::serve::Give;
-use super::{blocking, holds_sound};
 use crate::order::{Order, Row};
 use crate::{Role, Site, View};
 
@@ -197,5 +197,5 @@ fn kept_contents(
 }
 
 pub(super) fn sound_among(store: &Store, contents: &[Content]) -> content::Result<Vec<bool>> {
-    contents.iter().map(|&content| holds_sound(store, content)).collect()
+    contents.iter().map(|&content| store.prove(content, Scrutiny::Known).verdict()).collect()
 }

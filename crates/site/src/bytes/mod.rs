@@ -35,7 +35,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_content::{self as content, Purpose, Store};
+use hawser_content::{self as content, Purpose, Scrutiny, Store};
 use hawser_model::Content;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -43,7 +43,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use crate::{NodeStatus, Role, Site};
 pub use cargo::Cargo;
-pub use damage::{Damage, holds_sound};
+pub use damage::Damage;
 pub use departure::Departure;
 pub(crate) use fill::{Filled, Filling};
 pub(crate) use guarantee::release_history;
@@ -246,7 +246,7 @@ impl Site {
     pub async fn try_hold(&self, content: Content) -> bool {
         self.mend().await;
         self.pull(vec![Goal::Hold(content, Purpose::Repair)], Vec::new(), None).await.is_ok()
-            && self.with_store(move |store| matches!(holds_sound(store, content), Ok(true))).await
+            && self.with_store(move |store| store.prove(content, Scrutiny::Known).is_proven()).await
     }
 
     /// Whether every node has said that it cannot supply some of `content`. A store that fails has said nothing.

@@ -1,13 +1,13 @@
 //! Getting from neighbours what this node lacks.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
-use hawser_content::{self as content, Assembly, Blob, BlobId, Pin, Purpose, Store};
+use hawser_content::{self as content, Assembly, Blob, BlobId, Pin, Proof, Purpose, Scrutiny, Store};
 use hawser_model::{Content, NodeId, codec};
 use hawser_net::{NodeAddr, Service};
 use serde::de::DeserializeOwned;
@@ -164,6 +164,26 @@ impl Pull {
     }
 }
 
+/// Those of `contents` that `store` lacks, and their bad blobs.
+fn unproven(
+    store: &Store,
+    contents: Vec<Content>,
+    scrutiny: Scrutiny,
+) -> content::Result<(Vec<Content>, Vec<BlobId>)> {
+    let (mut lacking, mut all_bad) = (Vec::new(), Vec::new());
+    for content in contents {
+        match store.prove(content, scrutiny) {
+            Proof::Proven | Proof::Unknown(content::Error::InBucket) => {}
+            Proof::Unknown(error) => return Err(error),
+            Proof::Lacks(bad) => {
+                lacking.push(content);
+                all_bad.extend(bad);
+            }
+        }
+    }
+    Ok((lacking, all_bad))
+}
+
 /// Marks contents as being pulled, for as long as it lives.
 struct Pulling<'a>(&'a Keeper, Vec<Content>);
 
@@ -204,7 +224,10 @@ impl Site {
     }
 
     /// Holds `contents` durably, in order to count toward their majority. A copy that was here already may have
-    /// rotted unseen, so it is read first. Of a large file that a neighbour has changed, the old parts are not.
+    /// rotted unseen, so it is read first.
+    ///
+    /// Another site's work must be proven, since that site may give up its copy. A change that is made here is not
+    /// refused or held up for the parts that it leaves as they were, so of those only what is soon read is checked.
     pub(super) async fn vouch(
         &self,
         contents: &[Content],
@@ -212,10 +235,11 @@ impl Site {
         offered: Vec<Blob>,
         from: NodeId,
     ) -> Result<Vec<Pin>, Trouble> {
+        let is_incoming = purpose == Purpose::Incoming;
         // A save has read whatever it reuses of what it wrote.
         let mut doubtful =
             if from == self.node() && purpose == Purpose::Save { Vec::new() } else { contents.to_vec() };
-        if doubtful.iter().any(|content| content.size > ALWAYS_READ_BYTES) {
+        if !is_incoming && doubtful.iter().any(|content| content.size > ALWAYS_READ_BYTES) {
             doubtful = self
                 .with_store(move |store| {
                     doubtful.retain(|&it| it.size <= ALWAYS_READ_BYTES || store.holds(it).unwrap_or(true));
@@ -225,21 +249,28 @@ impl Site {
         }
         let goals = contents.iter().map(|&content| Goal::Hold(content, purpose)).collect();
         let pins = self.pull(goals, offered, Some(from)).await?;
-        let check = move |store: &Store| {
-            let bad = doubtful.into_iter().map(|content| store.find_damage_in(content));
-            store.sync().and_then(|()| bad.collect::<content::Result<Vec<_>>>())
-        };
-        let repairs = Vec::from_iter(self.with_store(check).await?.concat().into_iter().map(Goal::Repair));
-        if !repairs.is_empty() {
-            match self.pull_durably(repairs, Vec::new(), Some(from)).await {
+        let (scrutiny, mut tried) =
+            (if is_incoming { Scrutiny::Read } else { Scrutiny::Disk }, HashSet::new());
+        // A list that has been mended may show damage below it.
+        loop {
+            let check = move |store: &Store| store.sync().and_then(|()| unproven(store, doubtful, scrutiny));
+            let (lacking, bad) = self.with_store(check).await?;
+            if lacking.is_empty() {
+                return Ok(pins);
+            }
+            let repairs = Vec::from_iter(bad.into_iter().filter(|id| tried.insert(*id)).map(Goal::Repair));
+            let repaired = match repairs.is_empty() {
+                true => Err(Trouble::Nowhere),
+                false => self.pull_durably(repairs, Vec::new(), Some(from)).await,
+            };
+            match repaired {
                 // The file had that damage before it was changed, and the change should not be refused for it.
-                Err(Trouble::Nowhere | Trouble::Unlikely) if purpose == Purpose::Save => {}
+                Err(Trouble::Nowhere | Trouble::Unlikely) if purpose == Purpose::Save => return Ok(pins),
                 // Another site has it, so there is no need to wait for a node that is down.
                 Err(Trouble::Unlikely) => return Err(Trouble::Nowhere),
-                repaired => drop(repaired?),
+                repaired => doubtful = repaired.map(|_| lacking)?,
             }
         }
-        Ok(pins)
     }
 
     /// Gets as much of `goals` as can be had, asking `first` first. Succeeds if that was all.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use hawser_content::{self as content, Blob, BlobId, Purpose, Saved, Store};
+use hawser_content::{self as content, Blob, BlobId, Purpose, Saved, Scrutiny, Store};
 use hawser_model::{Content, NodeId, codec};
 use hawser_net::{NodeAddr, Service};
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::pull::{Goal, Trouble};
 use super::serve::{self, Keep};
-use super::{BytesError, RETRY, holds_sound};
+use super::{BytesError, RETRY};
 use crate::voters::Proposal;
 use crate::{NodeStatus, Role, Site, address_of, or_wait};
 
@@ -138,14 +138,14 @@ impl Site {
     }
 
     /// Like [`Self::try_hold`] for many. Returns those that are still not sound here.
-    pub async fn beyond_neighbours(&self, mut contents: Vec<Content>) -> Vec<Content> {
+    pub async fn beyond_neighbours(&self, mut contents: Vec<Content>, scrutiny: Scrutiny) -> Vec<Content> {
         self.mend().await;
         for contents in contents.chunks(CONTENTS_PER_REQUEST) {
             let goals = Vec::from_iter(contents.iter().map(|&content| Goal::Hold(content, Purpose::Repair)));
             let _ = self.pull(goals, Vec::new(), None).await;
         }
         self.with_store(move |store| {
-            contents.retain(|&content| !matches!(holds_sound(store, content), Ok(true)));
+            contents.retain(|&content| !store.prove(content, scrutiny).is_proven());
             contents
         })
         .await

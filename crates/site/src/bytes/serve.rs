@@ -66,7 +66,7 @@ pub(super) enum Give {
     Pieces(Option<PackPiece>),
     /// The reply is `Vec<Blob>`.
     Piece(PackPiece),
-    /// The reply is `Vec<bool>`: whether it [has a sound copy](super::holds_sound) of each.
+    /// The reply is `Vec<bool>`: whether each is [proven](Store::prove) there.
     Sound(Vec<Content>),
     /// This proposal removes a node. The reply is `bool`: from that node, whether it has saved all writes, and takes no more.
     /// From another, whether that node is down.

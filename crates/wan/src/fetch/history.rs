@@ -7,22 +7,18 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
-use hawser_content::{Blob, BlobId};
-use hawser_model::{Content, Level, SiteId};
-use hawser_tree::Past;
+use hawser_content::{Blob, BlobId, Scrutiny};
+use hawser_model::{Content, ObjectId, SiteId};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, block_in_place};
 
-use super::inherit::{self, Gap, Leaver, Scrutiny};
+use super::inherit::{self, Gap, Leaver};
 use crate::wait::mark::Topic;
 use crate::{Waiting, Wan};
 
 const CONTENTS_PER_QUESTION: usize = 512;
 const FETCHED_TOGETHER: usize = 64;
-/// From this level on, every site knows [`Topic::Lost`].
-const TELLS_OF_LOSSES: Level = Level(4);
 
 /// A site counts as away after this long without a link or an answer. Links are opened anew after a handover.
 const AWAY_AFTER: Duration = Duration::from_secs(10);
@@ -158,67 +154,45 @@ impl Wan {
         Remote { wan: self, site, progress, offered: 0, has_answered: false, is_silent: false }
     }
 
-    /// Whether the last sound copy of a version may leave with `site`, which is away: no site within reach has one, and it is
-    /// damaged here or is history that `site` saved. A primary also keeps what the sites that it retired had saved.
-    /// And `site` may have fetched any version that the site which should keep it has lost.
-    pub async fn has_sole_history(&self, site: SiteId) -> bool {
+    /// The versions that may leave with `site`, which is away: neither this site nor another within reach can prove that it has them.
+    /// `site` may have fetched any version, and a site that is away may have lost even those that it saved.
+    pub async fn unproven_without(&self, site: SiteId) -> Vec<(ObjectId, Content)> {
+        let mut unproven = self.gaps_of_site(Scrutiny::Disk, |_| true).await;
         let contact = self.contact().await.unwrap_or_default();
-        let mut others = [contact.connected, contact.on_demand].concat();
-        others.retain(|other| *other != site);
-        let (me, can_ask) = (self.0.net.site(), self.0.site.view().tree().level() >= TELLS_OF_LOSSES);
-        let mut authors = vec![site];
-        if self.0.site.view().tree().has_authority(site) {
-            authors.extend(self.0.site.view().tree().retired());
-        }
-        let (retired, mut by_keeper) = (self.0.site.view().tree().retired(), HashMap::<_, Vec<_>>::new());
-        let counts = |gap| match gap {
-            Gap::Past(past) if !authors.contains(&past.saved.site) => {
-                let keeper = if retired.contains(&past.saved.site) { me } else { past.saved.site };
-                if keeper == me || can_ask && others.contains(&keeper) {
-                    by_keeper.entry(keeper).or_default().push(past);
-                }
-                false
-            }
-            Gap::Past(_) | Gap::Damaged | Gap::DamagedPast => true,
-        };
-        let mut sought = HashSet::<_>::from_iter(self.gaps_of_site(Scrutiny::Read, counts).await);
-        let lost = join_all(by_keeper.into_iter().map(|(keeper, past)| self.lost_at(keeper, past))).await;
-        sought.extend(self.0.site.beyond_neighbours(lost.concat()).await);
-        for contents in Vec::from_iter(sought).chunks(CONTENTS_PER_QUESTION) {
-            let ask = |other: &SiteId| self.which_unless_away(*other, contents, Topic::Vouches);
-            let answers = join_all(others.iter().map(ask)).await;
-            if HashSet::<_>::from_iter(answers.into_iter().flatten().flatten()).len() < contents.len() {
-                return true;
+        for other in [contact.connected, contact.on_demand].concat().into_iter().filter(|it| *it != site) {
+            for contents in Vec::from_iter(unproven.keys().copied()).chunks(CONTENTS_PER_QUESTION) {
+                let Some(proven) = self.which_unless_away(other, contents, Topic::Vouches).await else {
+                    break;
+                };
+                proven.iter().for_each(|content| _ = unproven.remove(content));
             }
         }
-        false
+        unproven.into_iter().map(|(content, object)| (object, content)).collect()
     }
 
-    /// Those of `versions` that `keeper` says it has lost. One that is away stays a member, with whatever it has.
-    async fn lost_at(&self, keeper: SiteId, versions: Vec<Past>) -> Vec<Content> {
-        let mut lost = Vec::new();
-        for versions in versions.chunks(CONTENTS_PER_QUESTION) {
-            tokio::select! {
-                found = self.which_at(keeper, versions, Topic::Lost) => lost.extend(found.iter().map(|it| it.content)),
-                () = self.absence_of(keeper, AWAY_AFTER), if keeper != self.0.net.site() => break,
-            }
-        }
-        lost
-    }
-
-    /// Those of this node's gaps that count, and that its neighbours cannot fill.
+    /// Those of this node's gaps that count, and that its neighbours cannot fill, each with a file that it belongs to.
     pub(crate) async fn gaps_of_site(
         &self,
         scrutiny: Scrutiny,
-        mut counts: impl FnMut(Gap) -> bool,
-    ) -> Vec<Content> {
-        let (site, mut after, mut gaps) = (&self.0.site, None, HashSet::new());
+        counts: impl Fn(Gap) -> bool,
+    ) -> HashMap<Content, ObjectId> {
+        let (site, mut after, mut gaps) = (&self.0.site, None, HashMap::new());
         while let Some((last, page)) = block_in_place(|| inherit::gaps_after(site, after, scrutiny)) {
-            gaps.extend(page.into_iter().filter(|(_, gap)| counts(*gap)).map(|(content, _)| content));
+            gaps.extend(
+                page.into_iter()
+                    .filter(|(.., gap)| counts(*gap))
+                    .map(|(object, content, _)| (content, object)),
+            );
             after = Some(last);
             tokio::task::yield_now().await;
         }
-        site.beyond_neighbours(Vec::from_iter(gaps)).await
+        let left = site
+            .beyond_neighbours(
+                gaps.keys().copied().collect(),
+                if scrutiny == Scrutiny::Known { scrutiny } else { Scrutiny::Read },
+            )
+            .await;
+        left.into_iter().map(|content| (content, gaps[&content])).collect()
     }
 
     /// Those of `contents` that `site` holds, or `None` if it is away.

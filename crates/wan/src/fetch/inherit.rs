@@ -8,9 +8,9 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 
 use futures_util::future::join_all;
-use hawser_content::{self as content, Assembly, Blob, BlobId, Pin, Purpose, Store};
+use hawser_content::{self as content, Assembly, Blob, BlobId, Pin, Proof, Purpose, Scrutiny, Store};
 use hawser_model::{Content, ObjectId, Seen};
-use hawser_site::{BytesError, Site, holds_sound};
+use hawser_site::{BytesError, Site};
 use hawser_tree::{Need, Past};
 use tokio::task::block_in_place;
 
@@ -32,24 +32,13 @@ pub(crate) trait Leaver {
     async fn blobs(&mut self, content: Content, ids: Vec<BlobId>) -> io::Result<Vec<Blob>>;
 }
 
-/// How this node judges its own copies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Scrutiny {
-    /// By the damage that reads and scrubs have found.
-    Known,
-    /// By reading each.
-    Read,
-}
-
 /// Why this node has no sound copy of a content.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Gap {
     /// It has had one.
     Damaged,
-    /// The same, of an old or deleted version.
-    DamagedPast,
     /// It is history, which may never have come here.
-    Past(Past),
+    Past,
 }
 
 /// Takes all that `leaver` holds and this site has no sound copy of.
@@ -60,7 +49,7 @@ pub(crate) async fn inherit(site: &Site, leaver: &mut impl Leaver, scrutiny: Scr
     };
     require_whole_tree()?;
     // Before any question: if the leaver is away, the caller goes by the damage that is known.
-    if scrutiny == Scrutiny::Read && site.content().bucket_state().is_some() {
+    if scrutiny != Scrutiny::Known && site.content().bucket_state().is_some() {
         scrub(site).await.map_err(io::Error::other)?;
     }
     let sought = |rows: hawser_site::View| {
@@ -85,7 +74,7 @@ pub(crate) async fn fill_gaps(site: &Site, leaver: &mut impl Leaver, scrutiny: S
     let mut after = None;
     while let Some((last, gaps)) = block_in_place(|| gaps_after(site, after, scrutiny)) {
         // Even with none, so that a leaver who waits for the next question hears one.
-        take(site, leaver, gaps.into_iter().map(|(content, _)| content).collect()).await?;
+        take(site, leaver, gaps.into_iter().map(|(_, content, _)| content).collect()).await?;
         after = Some(last);
         tokio::task::yield_now().await;
     }
@@ -107,7 +96,7 @@ pub(crate) fn gaps_after(
     site: &Site,
     after: Option<ObjectId>,
     scrutiny: Scrutiny,
-) -> Option<(ObjectId, Vec<(Content, Gap)>)> {
+) -> Option<(ObjectId, Vec<(ObjectId, Content, Gap)>)> {
     let (rows, store) = (site.view(), site.content().without_waiting());
     let (view, mut last, mut gaps, mut read_bytes) = (rows.tree(), None, Vec::new(), 0u64);
     for holding in view.holdings(after).take(OBJECTS_PER_PAGE) {
@@ -118,19 +107,19 @@ pub(crate) fn gaps_after(
             .needs
             .iter()
             .filter(|&&(content, need)| need == Need::Shown || need == Need::Wanted && was_here(content));
-        let past = holding.past.iter().map(|past| (past.content, Gap::Past(*past)));
+        let past = holding.past.iter().map(|past| (past.content, Gap::Past));
         for (content, gap) in shown.map(|(content, _)| (*content, Gap::Damaged)).chain(past) {
-            let _pin = store.pin(content);
-            if content != Content::EMPTY && matches!(store.is_stored(content.into()), Ok(false)) {
-                gaps.push((content, gap));
-                continue;
-            }
-            if !is_sound(&store, content, scrutiny).unwrap_or(false) {
-                gaps.push((content, if gap == Gap::Damaged { gap } else { Gap::DamagedPast }));
+            let proof = match store.prove(content, scrutiny) {
+                // The caller has scrubbed the bucket.
+                Proof::Unknown(content::Error::InBucket) => store.prove(content, Scrutiny::Known),
+                proof => proof,
+            };
+            if !proof.is_proven() {
+                gaps.push((holding.object, content, gap));
             }
             read_bytes = read_bytes.saturating_add(content.size);
         }
-        if scrutiny == Scrutiny::Read && read_bytes >= BYTES_PER_PAGE {
+        if scrutiny != Scrutiny::Known && read_bytes >= BYTES_PER_PAGE {
             break;
         }
     }
@@ -144,11 +133,6 @@ pub(crate) fn past_after(site: &Site, after: Option<ObjectId>) -> Option<(Object
     let page = view.holdings(after).take(OBJECTS_PER_PAGE).inspect(|holding| last = Some(holding.object));
     let past = page.flat_map(|holding| holding.past).map(|past| past.content).collect();
     Some((last?, past))
-}
-
-fn is_sound(store: &Store, content: Content, scrutiny: Scrutiny) -> content::Result<bool> {
-    Ok(holds_sound(store, content)?
-        && (scrutiny == Scrutiny::Known || store.find_damage_in(content)?.is_empty()))
 }
 
 /// Makes those of `contents` that `leaver` can supply sound and durable at this site, and returns them.
@@ -184,10 +168,14 @@ async fn make_sound(store: &Store, leaver: &mut impl Leaver, content: Content) -
     let mut tried = HashSet::new();
     // A list that has been mended may show damage below it.
     loop {
-        let bad = block_in_place(|| store.verify(content)).map_err(io::Error::other)?;
+        let bad = match block_in_place(|| store.prove(content, Scrutiny::Read)) {
+            Proof::Proven => return Ok(true),
+            Proof::Lacks(bad) => bad,
+            Proof::Unknown(error) => return Err(io::Error::other(error)),
+        };
         let untried = Vec::from_iter(bad.iter().copied().filter(|id| tried.insert(*id)));
         if untried.is_empty() {
-            return Ok(bad.is_empty());
+            return Ok(false);
         }
         for id in untried {
             complete(leaver, content, block_in_place(|| Assembly::repair(store, id))).await?;

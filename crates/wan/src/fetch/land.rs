@@ -2,12 +2,14 @@
 //! the site log. One batch is secured while the last lands. Whatever arrives during a round goes in
 //! the next, so batches size themselves.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hawser_content::{Error, Purpose, Store};
+use hawser_content::{BucketState, Error, Proof, Purpose, Scrutiny, Store};
 use hawser_site::{BytesError, blocking};
 use tokio::sync::mpsc;
+use tokio::task::{JoinSet, block_in_place};
 
 use super::Shared;
 use super::class::Class;
@@ -37,24 +39,41 @@ async fn secure(
     mut arrivals: mpsc::UnboundedReceiver<Arrival>,
     to_land: mpsc::UnboundedSender<Arrival>,
 ) {
-    let mut batch = Vec::new();
+    let (mut batch, mut apart) = (Vec::new(), JoinSet::new());
     while arrivals.recv_many(&mut batch, MAX_BATCH).await > 0 {
         if batch[0].class == Class::Large {
             shared.site.finish_sharing().await;
         }
-        let contents: Vec<_> = batch.iter().map(|arrival| arrival.wanted.content).collect();
-        let mut secured = shared.site.secure_all(&contents, Purpose::Incoming).await;
-        if secured == Err(BytesError::Lost) {
-            put_off_the_damaged(shared, &mut batch).await;
-            let contents: Vec<_> = batch.iter().map(|arrival| arrival.wanted.content).collect();
-            secured = shared.site.secure_all(&contents, Purpose::Incoming).await;
+        // A bucket may be slow or down, and must hold up only the versions that need it.
+        let store = shared.site.content();
+        let (slow, rest): (Vec<_>, Vec<_>) = match store.bucket_state() {
+            None => (Vec::new(), take(&mut batch)),
+            Some(_) => block_in_place(|| {
+                batch.drain(..).partition(|it| store.is_partly_in_bucket(it.wanted.content))
+            }),
+        };
+        if !slow.is_empty() {
+            let (shared, to_land) = (shared.clone(), to_land.clone());
+            apart.spawn(async move { secure_each(&shared, slow, &to_land).await });
         }
-        match secured {
-            Ok(()) => batch.drain(..).for_each(|arrival| drop(to_land.send(arrival))),
+        while apart.try_join_next().is_some() {}
+        secure_each(shared, rest, &to_land).await;
+    }
+}
+
+/// Secures as many of `batch` as can be proven. A part that fails is halved, until only the versions at fault are left.
+async fn secure_each(shared: &Arc<Shared>, batch: Vec<Arrival>, to_land: &mpsc::UnboundedSender<Arrival>) {
+    let mut parts = vec![batch];
+    while let Some(mut part) = parts.pop() {
+        let contents = Vec::from_iter(part.iter().map(|arrival| arrival.wanted.content));
+        match shared.site.secure_all(&contents, Purpose::Incoming).await {
+            Ok(()) => part.into_iter().for_each(|arrival| drop(to_land.send(arrival))),
+            Err(BytesError::Lost) if part.len() > 1 => parts.extend([part.split_off(part.len() / 2), part]),
+            Err(BytesError::Lost) => part.into_iter().for_each(|arrival| put_off(shared, arrival)),
             Err(error) => {
                 tracing::warn!(%error, "fetched content is not on a majority of nodes; trying again shortly");
                 tokio::time::sleep(RETRY_PAUSE).await;
-                shared.tell(Input::Landed(batch.drain(..).map(|arrival| arrival.wanted).collect()));
+                shared.tell(Input::Landed(part.into_iter().map(|arrival| arrival.wanted).collect()));
             }
         }
     }
@@ -78,31 +97,24 @@ async fn land(shared: &Shared, mut secured: mpsc::UnboundedReceiver<Arrival>) {
     }
 }
 
-/// Takes out the versions that reuse a blob which has turned out to be damaged. They wait for its repair
-/// without holding the others up. So do those that claim a wrong size for their bytes, which no repair will mend.
-async fn put_off_the_damaged(shared: &Arc<Shared>, batch: &mut Vec<Arrival>) {
-    let is_damaged = async |store: Store, content| blocking(move || store.has_damage_in(content)).await;
-    for arrival in std::mem::take(batch) {
-        let (store, content) = (shared.site.content().clone(), arrival.wanted.content);
-        let is_false = {
-            let store = store.clone();
-            matches!(blocking(move || store.find_damage_in(content)).await, Err(Error::Invalid { .. }))
-        };
-        if !is_false && !is_damaged(store, content).await.unwrap_or(false) {
-            batch.push(arrival);
-            continue;
-        }
-        let (shared, began) = (Arc::downgrade(shared), Instant::now());
-        tokio::spawn(async move {
-            loop {
-                tokio::time::sleep(RETRY_PAUSE).await;
-                let Some(shared) = shared.upgrade() else { return };
-                let is_waiting =
-                    is_false || is_damaged(shared.site.content().clone(), content).await.unwrap_or(false);
-                if !is_waiting || began.elapsed() > REPAIR_PATIENCE {
-                    return shared.tell(Input::Landed(vec![arrival.wanted]));
-                }
+/// Has a version that could not be proven tried again later, without holding the others up. It waits for the repair of a blob
+/// that it reuses, or for the bucket. No repair will mend one that claims a wrong size for its bytes.
+fn put_off(shared: &Arc<Shared>, arrival: Arrival) {
+    let store = shared.site.content().clone();
+    let (shared, began, content) = (Arc::downgrade(shared), Instant::now(), arrival.wanted.content);
+    tokio::spawn(async move {
+        let prove = async |store: Store, scrutiny| blocking(move || store.prove(content, scrutiny)).await;
+        let is_false = matches!(prove(store, Scrutiny::Disk).await, Proof::Unknown(Error::Invalid { .. }));
+        loop {
+            tokio::time::sleep(RETRY_PAUSE).await;
+            let Some(shared) = shared.upgrade() else { return };
+            let store = shared.site.content().clone();
+            let is_waiting = is_false
+                || store.bucket_state() == Some(BucketState::Down)
+                || !prove(store, Scrutiny::Known).await.is_proven();
+            if !is_waiting || began.elapsed() > REPAIR_PATIENCE {
+                return shared.tell(Input::Landed(vec![arrival.wanted]));
             }
-        });
-    }
+        }
+    });
 }

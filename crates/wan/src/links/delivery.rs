@@ -22,7 +22,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 
-use crate::fetch::inherit::{self, Leaver, Scrutiny};
+use crate::Scrutiny;
+use crate::fetch::inherit::{self, Leaver};
 use crate::{Wan, links::gateway, wait::mark};
 
 const FILES_AT_ONCE: usize = 256;

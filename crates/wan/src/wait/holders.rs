@@ -16,8 +16,8 @@ use tokio::time::{sleep, timeout};
 
 use super::mark::Topic;
 use super::{Goal, Waiting};
-use crate::fetch::inherit::{self, Gap, Scrutiny};
-use crate::{HistoryError, Wan};
+use crate::fetch::inherit::{self, Gap};
+use crate::{HistoryError, Scrutiny, Wan};
 
 const VERSIONS_PER_QUESTION: usize = 4096;
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -105,7 +105,8 @@ impl Wan {
         if sites.len() < 2 || self.0.site.content().damaged().is_empty() {
             return;
         }
-        let mut damaged = self.gaps_of_site(Scrutiny::Known, |gap| gap == Gap::Damaged).await;
+        let mut damaged =
+            Vec::from_iter(self.gaps_of_site(Scrutiny::Known, |gap| gap == Gap::Damaged).await.into_keys());
         for &site in sites {
             while site != self.0.net.site()
                 && !damaged.is_empty()
@@ -205,7 +206,7 @@ impl Wan {
         let site = &self.0.site;
         loop {
             if let Ok(held) = inherit::held(site, contents.clone()).await {
-                let damaged = site.beyond_neighbours(held.clone()).await;
+                let damaged = site.beyond_neighbours(held.clone(), Scrutiny::Known).await;
                 contents = held.into_iter().filter(|content| !damaged.contains(content)).collect();
                 let kept = self.which_at(witness, &contents, Topic::Keep).await;
                 contents.retain(|content| !kept.contains(content));

@@ -79,7 +79,7 @@ pub(crate) enum Topic {
     /// The same, and it begins to fetch those that it lacks.
     Keep(Vec<Content>),
     /// For each of these, whether it should have the bytes and cannot supply them, as a `Vec<bool>`.
-    /// It is asked from level 4 on.
+    /// Only a primary of release 0.2.1 asks it.
     Lost(Vec<Past>),
 }
 
@@ -201,8 +201,7 @@ pub(crate) async fn report(site: Site, twins: &Twins, inquiries: &Inquiries, top
         Topic::Ledgers => codec::encode(&metered::ledgers(&site.fresh().await)),
         Topic::Summary => codec::encode(&summary::own(inquiries).await),
         Topic::Twins => codec::encode(&twins.testimony(&site).await),
-        Topic::Vouches(contents) => codec::encode(&vouch_for(&site, &contents).await),
-        Topic::Keep(contents) => codec::encode(&keep(&site, &contents).await),
+        Topic::Vouches(contents) | Topic::Keep(contents) => codec::encode(&vouch_for(&site, &contents).await),
         Topic::Supplies(contents) => codec::encode(
             &inherit::held(&site, contents).await.map_err(|error| format!("at that site, {error}")),
         ),
@@ -216,33 +215,14 @@ pub(crate) async fn report(site: Site, twins: &Twins, inquiries: &Inquiries, top
     }
 }
 
-/// For each of `contents`, whether it is sound and durable at this site. A bucket is taken at its word.
-async fn keep(site: &Site, contents: &[Content]) -> Vec<bool> {
+/// For each of `contents`, whether it is proven and durable at this site. Whatever a bucket does not deliver in time counts as no.
+async fn vouch_for(site: &Site, contents: &[Content]) -> Vec<bool> {
     let is_kept = async |content| {
         let _pin = site.content().pin(content);
         site.try_hold(content).await && site.secure_all(&[content], Purpose::Incoming).await.is_ok()
     };
-    join_all(contents.iter().copied().map(is_kept)).await
-}
-
-/// Likewise, but it reads what is in a bucket too. Whatever that does not deliver in time counts as no.
-async fn vouch_for(site: &Site, contents: &[Content]) -> Vec<bool> {
-    let deadline = Instant::now() + BUCKET_LIMIT;
-    let mut answers = keep(site, contents).await;
-    if site.content().bucket_state().is_none() {
-        return answers;
-    }
-    for (&content, answer) in contents.iter().zip(&mut answers) {
-        let store = site.content().without_waiting();
-        let is_sound = hawser_site::blocking(move || {
-            let _pin = store.pin(content);
-            store.holds(content).unwrap_or(false)
-                && store.find_all_damage_in(content).is_ok_and(|bad| bad.is_empty())
-        });
-        let left = deadline.saturating_duration_since(Instant::now());
-        *answer = *answer && !left.is_zero() && tokio::time::timeout(left, is_sound).await.unwrap_or(false);
-    }
-    answers
+    let in_time = async |content| tokio::time::timeout(BUCKET_LIMIT, is_kept(content)).await == Ok(true);
+    join_all(contents.iter().copied().map(in_time)).await
 }
 
 impl Marks {
