@@ -33,6 +33,7 @@ and the tests that retirements, restores, seeds and imports had of their own.
 - **A save that is made here** is not held up for a bucket, or refused for old damage in the parts that it leaves alone. It gives up no other copy.
 - **An import** would have to read the whole tree at each pass. It lists the bucket once instead, which finds lost and short objects, but not rot within one.
 - **Retiring an absent site** assumed that authors have what they saved, unless they said otherwise. Now every version that the primary cannot prove must be proven by a site within reach.
+  The price is a refusal for versions that were saved and given up after that site left. Acknowledgements cannot rule those out, since they lag behind what a site has.
 
 ## Ready means that the disk and the mount answer
 

@@ -1,9 +1,9 @@
 #!/bin/bash
-# Harm: once any office has given up history, no absent site can be retired without `--lose-history`, which also skips the real checks.
+# Harm: lost history, if a version that a full disk has given up is taken to be nowhere else.
 # Promise: P38 (retiring a site after `wait`); fleet.md
 # Needs: a disk that has been tight
 # Story: As in retiring-is-refused-for-versions-site-never-had, but the tight disk is not the primary's. In the control the files are small.
-# Cause: f59b8fc9 counted every version that its author lacked.
+# Cause: an acknowledgement shows what an absent site has, but nothing shows what it lacks.
 # shellcheck source=tests/defects/lib.sh
 . "$(dirname "$0")/../lib.sh"
 
@@ -19,5 +19,11 @@ done
 must save "$O/scratch" last
 must lab heal oslo
 must on bergen-1 wait --site oslo --timeout 80
-on bergen-1 site retire skarv --yes >"$T/said" 2>&1 || shows "$(grep error "$T/said")"
+if control; then
+    on bergen-1 site retire skarv --yes >"$T/said" 2>&1 || shows "$(grep error "$T/said")"
+    holds
+fi
+on bergen-1 site retire skarv --yes >"$T/said" 2>&1 && shows "no site within reach has the old versions, and the vessel was retired without a question"
+[ "$(grep '^  [^ ]' "$T/said" | grep -v retire)" = "  an old version of scratch" ] || shows "the refusal does not name just those versions: $(cat "$T/said")"
+on bergen-1 site retire skarv --lose-history --yes >"$T/said" 2>&1 || shows "$(grep error "$T/said")"
 holds
