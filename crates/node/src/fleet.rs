@@ -114,11 +114,8 @@ impl Node {
         let rows = self.site.view();
         let label = |&(object, content): &(ObjectId, Content)| rows.tree().label_of(object, content);
         let labels = BTreeSet::from_iter(versions.iter().take(UNPROVEN_NAMED).map(label));
-        let lines: String = labels.iter().map(|label| format!("\n  {}", label.escape_debug())).collect();
-        format!(
-            "\nNo site within reach has a sound copy of {} version(s), among them:{lines}",
-            versions.len()
-        )
+        let (count, labels) = (versions.len(), Vec::from_iter(labels).join(", "));
+        format!(". No site within reach has a sound copy of {count} version(s), among them: {labels}")
     }
 
     /// Fails at a site that has been superseded, which no longer speaks for anybody.

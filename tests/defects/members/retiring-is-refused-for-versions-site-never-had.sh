@@ -22,6 +22,6 @@ if control; then
     holds
 fi
 on bergen-1 site retire skarv --yes >"$T/said" 2>&1 && shows "no site within reach has the old versions, and the vessel was retired without a question"
-[ "$(grep '^  [^ ]' "$T/said" | grep -v retire)" = "  an old version of scratch" ] || shows "the refusal does not name just those versions: $(cat "$T/said")"
+grep -q 'among them: an old version of scratch$' "$T/said" || shows "the refusal does not name just those versions: $(cat "$T/said")"
 on bergen-1 site retire skarv --lose-history --yes >"$T/said" 2>&1 || shows "$(grep error "$T/said")"
 holds

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use hawser_content::{BlobId, Purpose};
+use hawser_content::{BlobId, Purpose, Scrutiny};
 use hawser_model::codec::{self, DecodeError};
 use hawser_model::{Content, Seen, SiteId};
 use hawser_net::Lane;
@@ -209,10 +209,14 @@ pub(crate) async fn report(site: Site, twins: &Twins, inquiries: &Inquiries, top
             &inherit::sound_blobs(&site, ids).await.map_err(|error| format!("at that site, {error}")),
         ),
         Topic::Lost(versions) => codec::encode(&inherit::lost(&site, &versions).await),
-        Topic::Holds(contents) => {
-            codec::encode(&join_all(contents.into_iter().map(|content| site.try_hold(content))).await)
-        }
+        Topic::Holds(contents) => codec::encode(&sound_among(&site, &contents).await),
     }
+}
+
+/// For each of `contents`, whether this node has it, as far as it knows, once it has asked its neighbours.
+async fn sound_among(site: &Site, contents: &[Content]) -> Vec<bool> {
+    let lacking = HashSet::<_>::from_iter(site.beyond_neighbours(contents.to_vec(), Scrutiny::Known).await);
+    contents.iter().map(|content| !lacking.contains(content)).collect()
 }
 
 /// For each of `contents`, whether it is proven and durable at this site. Whatever a bucket does not deliver in time counts as no.
