@@ -41,6 +41,9 @@ pub(crate) enum Gap {
     Past,
 }
 
+/// Each with the file that it belongs to.
+type Gaps = Vec<(ObjectId, Content, Gap)>;
+
 /// Takes all that `leaver` holds and this site has no sound copy of.
 pub(crate) async fn inherit(site: &Site, leaver: &mut impl Leaver, scrutiny: Scrutiny) -> io::Result<()> {
     let require_whole_tree = || match site.view().log().is_adopting() {
@@ -96,7 +99,7 @@ pub(crate) fn gaps_after(
     site: &Site,
     after: Option<ObjectId>,
     scrutiny: Scrutiny,
-) -> Option<(ObjectId, Vec<(ObjectId, Content, Gap)>)> {
+) -> Option<(ObjectId, Gaps)> {
     let (rows, store) = (site.view(), site.content().without_waiting());
     let (view, mut last, mut gaps, mut read_bytes) = (rows.tree(), None, Vec::new(), 0u64);
     for holding in view.holdings(after).take(OBJECTS_PER_PAGE) {
