@@ -30,6 +30,7 @@ mod error;
 mod fence;
 mod flush;
 mod forgotten;
+mod granted;
 mod hint;
 mod index;
 mod inflow;

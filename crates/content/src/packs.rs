@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_reserve::{Ballast, is_full};
+use hawser_reserve::{Ballast, PIECE_BYTES, is_full};
 use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 
@@ -47,6 +47,8 @@ struct Tail {
     /// Made at the first append. A restart begins a new pack, so nothing follows a torn record.
     file: Option<Arc<File>>,
     begun: Instant,
+    /// So much of it was allocated before it was begun.
+    allocated_bytes: u64,
     end: Position,
     /// Packs that have been closed since the last flush.
     unflushed: Vec<Arc<File>>,
@@ -114,6 +116,7 @@ impl Packs {
             tail: Mutex::new(Tail {
                 file: None,
                 begun: Instant::now(),
+                allocated_bytes: 0,
                 end,
                 unflushed: Vec::new(),
                 unflushed_dirs: BTreeSet::new(),
@@ -145,6 +148,27 @@ impl Packs {
             }
             (result, _) => result,
         }
+    }
+
+    /// Like [`Self::append`], but takes no free block: the pack is one of `pieces`. `None` if they have run out.
+    pub fn append_to_piece(&self, blobs: &[Blob], pieces: &Ballast) -> io::Result<Option<Backlog>> {
+        let mut tail = self.tail.lock();
+        tail.check()?;
+        if u64::from(tail.end.offset + blobs.iter().map(record::length).sum::<u32>()) > tail.allocated_bytes {
+            if pieces.bytes() == 0 {
+                return Ok(None);
+            }
+            tail.close();
+            self.begin(&mut tail, |path| pieces.hand_over(path))?;
+            tail.allocated_bytes = PIECE_BYTES;
+        }
+        self.append_to(&mut tail, blobs).map(Some)
+    }
+
+    /// What is left of the piece that is being written, if the pack is one.
+    pub fn allocated_ahead(&self) -> u64 {
+        let tail = self.tail.lock();
+        tail.allocated_bytes.saturating_sub(tail.end.offset.into())
     }
 
     fn begin(&self, tail: &mut Tail, make: impl FnOnce(&Path) -> io::Result<File>) -> io::Result<Arc<File>> {
@@ -489,6 +513,7 @@ impl Tail {
     fn close(&mut self) {
         if let Some(file) = self.file.take() {
             self.unflushed.push(file);
+            self.allocated_bytes = 0;
             self.end = Position { pack: PackId(self.end.pack.0 + 1), offset: 0 };
         }
     }

@@ -27,6 +27,9 @@ pub enum Purpose {
     Accepted,
     /// Their node is stopping, and they would be lost. They may use the ballast, less the site log's part.
     Last,
+    /// They are writes for which room was [set aside](crate::Store::set_aside). Beyond that they count as [`Self::Accepted`].
+    /// It is never sent: each node decides whether another's save has a grant.
+    Granted,
 }
 
 /// The state of the disk.
@@ -76,7 +79,7 @@ impl Space {
             Purpose::Incoming => self.incoming_bytes,
             Purpose::Logged => u64::MAX,
             Purpose::Save => self.free_bytes,
-            Purpose::Accepted => {
+            Purpose::Accepted | Purpose::Granted => {
                 let overdraft = (self.reserve_bytes / 16).saturating_sub(self.deficit_bytes);
                 (self.free_bytes + overdraft).min(self.available_bytes)
             }

@@ -76,6 +76,8 @@ pub(crate) struct Shared {
     /// How far they are indexed. Held by the one thread that indexes, and taken before `durable`.
     pub indexed: Mutex<Position>,
     pub reserve: Reserve,
+    /// See [`Store::set_aside`].
+    pub granted: Ballast,
     pub stays: Stays,
     pub assembled: Assembled,
     pub turns: Turns,
@@ -145,6 +147,7 @@ impl Store {
             cache: Cache::with_weighter(expected_items, options.cache_bytes, ByBytes),
             reserve_bytes: options.reserve_bytes,
             reserve,
+            granted: Ballast::open(&dir.join("ballast/granted"))?,
             stays: Stays::default(),
             assembled: Assembled::default(),
             turns: Turns::default(),
@@ -389,11 +392,20 @@ impl Store {
             return Ok(());
         }
         let bytes = blobs.iter().map(|blob| u64::from(record::length(blob))).sum();
-        self.admit(bytes, purpose)?;
-        let backlog = self
-            .0
-            .packs
-            .append(blobs, matches!(purpose, Purpose::Logged | Purpose::Last).then(|| self.ballast()))?;
+        let Shared { packs, granted, .. } = &*self.0;
+        let needs_grant =
+            matches!(purpose, Purpose::Granted | Purpose::Last) && self.admit(bytes, Purpose::Save).is_err();
+        let backlog = match needs_grant.then(|| packs.append_to_piece(blobs, granted)).transpose()?.flatten()
+        {
+            Some(backlog) => backlog,
+            None => {
+                self.admit(bytes, purpose)?;
+                packs.append(
+                    blobs,
+                    matches!(purpose, Purpose::Logged | Purpose::Last).then(|| self.ballast()),
+                )?
+            }
+        };
         self.1.iter().for_each(|flusher| flusher.notice(backlog));
         self.0.written_bytes.fetch_add(bytes, Ordering::Relaxed);
         let mut damaged = self.0.damaged.lock();

@@ -98,6 +98,7 @@ pub(crate) struct Shared {
     pub change_times: Mutex<ChangeTimes>,
     pub append_runs: Mutex<Runs>,
     pub threads: Threads,
+    pub last_saves: crate::open::room::LastSaves,
     pub twins: Mutex<Twins>,
     /// What was open on earlier mounts, if the node looked before it gave up root.
     pub dead_files: Mutex<Option<Vec<DeadFile>>>,
@@ -168,6 +169,7 @@ impl FileSystem {
             change_times: Mutex::new(ChangeTimes::new()),
             append_runs: Mutex::new(Runs::new()),
             threads: Threads::new(),
+            last_saves: Default::default(),
             twins: Mutex::new(Twins::new()),
             dead_files: Mutex::default(),
             earlier_holders: Mutex::default(),
@@ -261,11 +263,8 @@ fn staging_space(site: &Site) -> StagingSpace {
     let (sender, runtime) = (site.clone(), tokio::runtime::Handle::current());
     let send_ahead = move |piece: &_, fresh| {
         let (sending, (done, wait)) = (sender.send_ahead(piece, fresh), tokio::sync::oneshot::channel());
-        runtime.spawn(async move {
-            sending.await;
-            done.send(())
-        });
-        let _ = wait.blocking_recv();
+        runtime.spawn(async move { done.send(sending.await) });
+        wait.blocking_recv() == Ok(true)
     };
     StagingSpace::new(site.content().clone(), Box::new(send_ahead))
 }

@@ -82,6 +82,11 @@ impl Ballast {
         })
     }
 
+    /// Deletes a piece that is no longer needed.
+    pub fn remove(&self) -> io::Result<()> {
+        self.take(|piece| fs::remove_file(piece))
+    }
+
     /// Gives a piece back to the file system, where another program may be the first to take it.
     pub fn release(&self) -> io::Result<()> {
         self.release_in(1, || {})

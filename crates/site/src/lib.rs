@@ -53,8 +53,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use bytes::{
-    BytesError, Cargo, Damage, Departure, FullDisk, RoomSearch, Scrub, Scrubbed, SitePin, blocking,
-    holds_sound,
+    BytesError, Cargo, Damage, Departure, FullDisk, Grant, OnFullDisk, Reclaim, RoomSearch, Scrub, Scrubbed,
+    SitePin, blocking, holds_sound,
 };
 pub use census::{Breakdown, Growing, OverQuota, Quota, Sums};
 pub use changes::{Applied, Cache, Change, Changes};

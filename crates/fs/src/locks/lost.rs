@@ -129,26 +129,22 @@ impl FileSystem {
         if self.is_stopped([program], file) { Err(lock_is_lost()) } else { Ok(()) }
     }
 
-    /// Whether the file has writes that were made, or are being kept, under a lock that is known to be lost.
-    pub(crate) fn has_unlocked_writes(&self, file: Ino, state: &State) -> bool {
-        let is_kept_under = |lost: &LostLock| (lost.family, lost.owner) == (Family::Unsaved, file.0);
+    /// Whether the file has writes that were made under a lock that is known to be lost.
+    pub(crate) fn has_unlocked_writes(&self, state: &State) -> bool {
         state.unsaved.as_ref().is_some_and(|unsaved| self.is_stopped(unsaved.programs.iter().copied(), None))
-            || state.kept_under.is_some() && self.0.site.lost_locks().iter().any(is_kept_under)
     }
 
     /// Throws such writes away, before other programs read them or add to them.
     pub(crate) async fn discard_unlocked_writes(&self, file: &OpenFile, _: &Turn<'_>) {
         let mut state = file.state.lock().await;
-        if self.has_unlocked_writes(file.ino, &state) {
+        if self.has_unlocked_writes(&state) {
             self.discard_writes(file, &mut state, lock_is_lost());
-            drop(state);
-            self.stop_keeping(file).await;
         }
     }
 
     /// The same, for a caller that has no turn. It waits for nothing unless a lock is lost.
     pub(crate) async fn discard_unlocked_writes_to(&self, file: &OpenFile) {
-        if self.has_lost_locks() && self.has_unlocked_writes(file.ino, &*file.state.lock().await) {
+        if self.has_lost_locks() && self.has_unlocked_writes(&*file.state.lock().await) {
             self.discard_unlocked_writes(file, &file.turn.lock().await).await;
         }
     }
@@ -215,7 +211,7 @@ impl FileSystem {
         let claims = self.lost_claims().into_iter();
         let mut holders =
             Vec::from_iter(claims.map(|(program, file)| Holder { program, file, shared: None }));
-        for lost in self.0.site.lost_locks().into_iter().filter(|lost| lost.family != Family::Unsaved) {
+        for lost in self.0.site.lost_locks() {
             // An `fcntl` lock that outlives its process is of the kind that belongs to a descriptor.
             let through =
                 || self.0.files.get(lost.file)?.lock_owners.lock().get(&(lost.family, lost.owner)).copied();

@@ -15,7 +15,7 @@ use hawser_tree::Ino;
 use crate::callers::inquiry::Inquiry;
 use crate::callers::process::Process;
 use crate::file_system::Shared;
-use crate::{FileSystem, HandleId};
+use crate::{FileSystem, HandleId, Metadata};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -57,6 +57,7 @@ pub(crate) async fn lock_mappings(shared: Weak<Shared>) {
         rest = LOOK_EVERY.max(began.elapsed() * REST_PER_WORK).min(LOOK_EVERY * 50);
 
         let (site, mut ended) = (&shared.site, std::mem::take(&mut locked));
+        let mut mapped_bytes = HashMap::new();
         for handle in handles {
             let (file, map) =
                 (handle.file.ino, handle.process.and_then(|process| maps.get(&process)?.as_ref()));
@@ -69,6 +70,8 @@ pub(crate) async fn lock_mappings(shared: Weak<Shared>) {
             if !(is_visible || was_visible && map.is_none() || handle.wrote_back.load(Ordering::Relaxed)) {
                 continue;
             }
+            mapped_bytes
+                .insert(file, site.view().stat(file).map_or(0, |item| Metadata::of(&item, true).size));
             locked.insert(handle.id, Mapped { file, is_visible: is_visible || was_visible });
             if ended.remove(&handle.id).is_none() || are_lost {
                 let (family, owner, pid) =
@@ -77,6 +80,7 @@ pub(crate) async fn lock_mappings(shared: Weak<Shared>) {
                 site.lock(Lock { file, place: None, family, owner, pid, uid, range, mode }).await;
             }
         }
+        site.expect_mapped_bytes(mapped_bytes.into_values().fold(0, u64::saturating_add));
         for (handle, Mapped { file, .. }) in ended {
             site.unlock(file, Family::Mapping, handle.0, 0..=0).await;
         }

@@ -242,7 +242,7 @@ impl FileSystem {
         }
     }
 
-    /// Other nodes get no lock while writes are [kept](crate::open::refusals), so those need not be saved.
+    /// Saves the file before a lock is given up.
     /// If the lock was taken `through` a handle that has no part in them, that does not make them whole.
     pub(crate) async fn save_for_others(&self, file: &OpenFile, through: Option<&Handle>) -> Result<()> {
         // The lock's next holder may be on another node.
@@ -265,15 +265,16 @@ impl FileSystem {
         let occasion = if is_bystander { Occasion::Unasked } else { Occasion::Close };
         let save = async {
             is_whole?;
+            if !is_stranger {
+                self.outwait_overdraft(file).await;
+            }
             self.save(file, &turn, occasion).await?;
             let Some(resumer) = resumer else { return Ok(()) };
             self.resume(resumer, &turn, occasion).await
         };
         if !is_nothing_to_save
-            && !file.is_kept().await
             && let Err(error) = save.await
             && !is_stranger
-            && !file.is_kept().await
         {
             // Saved later, they would land on top of whatever the next holder of the lock has written.
             self.discard_writes(file, &mut *file.state.lock().await, error);

@@ -149,9 +149,9 @@ impl FileSystem {
         let (site, ino) = (&self.0.site, file.ino);
         self.note_no_write_under_way(ino);
         // A name that has just been vacated may cease to count while the save looks for room.
-        let was_taken = self.needs_all_bytes(from, to);
+        let was_taken = self.follows_another(to);
         if let Err(error) = self.save_written(ino).await
-            && (was_taken || self.needs_all_bytes(from, to))
+            && (was_taken || self.follows_another(to))
         {
             return Err(error);
         }
@@ -168,7 +168,7 @@ impl FileSystem {
         while !writers().is_empty() {
             let have_saved = ask(ToSave::File(ino)).await;
             let is_only_created = site.fresh().await.tree().is_only_created(ino);
-            let needs_all = self.needs_all_bytes(from, to);
+            let needs_all = self.follows_another(to);
             let is_up = |node| site.nodes().iter().any(|it| it.member.id == node && it.role != Role::Down);
             let is_refused = writers().into_iter().any(|node| !have_saved.contains(&node) && is_up(node));
             let may_go = match is_only_created {
@@ -184,40 +184,9 @@ impl FileSystem {
         Ok(())
     }
 
-    /// Whether the rename must fail if staged writes cannot be saved. A rotation to a free name completes no save.
-    fn needs_all_bytes(&self, from: &At, to: &At) -> bool {
-        match from.dir == to.dir && is_next_generation(from.name.as_bytes(), to.name.as_bytes()) {
-            true => self.item_at(to).is_some(),
-            false => self.follows_another(to),
-        }
-    }
-
     /// Whether a file that takes that name would pass for the next version of another.
     fn follows_another(&self, to: &At) -> bool {
         let rows = self.0.site.view();
         rows.tree().is_or_was_just_taken(to) || rows.tree().was_just_left_by_new_file(to)
-    }
-}
-
-/// As `log.1` or `log.0` is of `log`, and `log.2` of `log.1`.
-fn is_next_generation(from: &[u8], to: &[u8]) -> bool {
-    let Some(dot) = to.iter().rposition(|byte| *byte == b'.') else { return false };
-    let stem = &to[..dot];
-    match str::from_utf8(&to[dot + 1..]).ok().and_then(|digits| digits.parse::<u16>().ok()) {
-        Some(0 | 1) if from == stem => true,
-        Some(number @ 1..) => from == [stem, format!(".{}", number - 1).as_bytes()].concat(),
-        _ => false,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn only_the_next_number_is_a_rotation() {
-        let is_one = |(from, to): (&str, &str)| super::is_next_generation(from.as_bytes(), to.as_bytes());
-        assert!([("a.log", "a.log.1"), ("log", "log.0"), ("log.9", "log.10")].into_iter().all(is_one));
-        let saves =
-            [("log.1", "log"), ("log.2", "log.1"), ("log", "log.2027"), ("ls.new", "ls.1"), ("a", "a-1")];
-        assert!(!saves.into_iter().any(is_one));
     }
 }

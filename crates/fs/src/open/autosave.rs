@@ -52,9 +52,6 @@ impl FileSystem {
 
     async fn autosave_file(&self, file: &OpenFile, now: Instant) {
         self.discard_unlocked_writes_to(file).await;
-        if file.is_kept().await {
-            return self.try_kept_writes_again(file).await;
-        }
         if self.is_wal_in_use(file).await {
             return self.share_commits(file, now).await;
         }
@@ -99,10 +96,19 @@ impl FileSystem {
 
     /// `syncfs`: makes all writes so far durable. Other sites see them no sooner for it.
     pub async fn save_all(&self) -> Result<()> {
+        self.save_each(|_| true).await
+    }
+
+    /// Saves the files that are `wanted`, side by side.
+    pub(crate) async fn save_each(&self, wanted: fn(&State) -> bool) -> Result<()> {
         let mut saves = JoinSet::new();
         for file in self.0.files.all() {
             let fs = self.clone();
-            saves.spawn(async move { fs.save_if_written(&file, &fs.turn_to_save(&file).await).await });
+            saves.spawn(async move {
+                let turn = fs.turn_to_save(&file).await;
+                let is_wanted = wanted(&*file.state.lock().await);
+                if is_wanted { fs.save_if_written(&file, &turn).await } else { Ok(()) }
+            });
         }
         // In a task of its own, since a save must run to its end.
         let all = async move {
@@ -122,8 +128,8 @@ impl FileSystem {
             return last_saves.await;
         }
         let _through = self.0.files.write_through();
-        // What is refused now is tried again, for the last time.
-        let _ = self.save_all().await;
+        // What fails now is tried again.
+        let _ = self.save_all_for_the_last_time().await;
         last_saves.await
     }
 
@@ -133,7 +139,7 @@ impl FileSystem {
             return Ok(());
         }
         match self.save_if_written(file, &file.turn.lock().await).await {
-            // The last save may use the disks' reserves.
+            // The file is overdrawn, and its last save may use the disks' reserves.
             Err(Errno::NOSPC) => Ok(()),
             saved => saved,
         }

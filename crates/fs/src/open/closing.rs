@@ -130,6 +130,9 @@ impl FileSystem {
         if handle.has_written.load(Ordering::Relaxed) {
             self.0.writers.lock().closed(file.ino, self.0.site.stopwatch());
         }
+        if handle.may_have_written() {
+            self.outwait_overdraft(file).await;
+        }
         let _releasing = file.releasing.read().await;
         let refusal =
             if handle.may_have_written() { file.state.lock().await.refusal_of(handle.id) } else { None };

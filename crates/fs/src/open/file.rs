@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use hawser_model::{AttrChange, Body, Content, Time};
-use hawser_site::{Family, Position, Site, SitePin, View};
+use hawser_site::{Family, Grant, Position, Site, SitePin, View};
 use hawser_tree::{Basis, Ino, Item};
 use tokio::sync::{Mutex, RwLock, watch};
 
@@ -105,8 +105,6 @@ pub(crate) struct State {
     pub database: Option<Ino>,
     /// While it is in use as a database's index, this has its bytes.
     pub index: Option<Index>,
-    /// While its writes are [kept](crate::open::refusals), the file that this node has locked for their sake.
-    pub kept_under: Option<Ino>,
     /// The handle whose close was refused, and why, until the file is written or saved again, or that handle's release is done.
     pub refused_close: Option<(HandleId, Errno)>,
     /// The content that was last found to need no [announcement](crate::attributes::opening_up) before it is written over.
@@ -149,8 +147,10 @@ pub(crate) struct Unsaved {
     pub is_mapped: bool,
     /// Some bytes were written while the file had a name, for all that this node knows.
     pub may_precede_removal: bool,
-    /// They end one of SQLite's transactions.
-    pub has_commit: bool,
+    /// What is set aside for their save.
+    pub room: Option<Grant>,
+    /// Some pages came when there was [no more](crate::open::room) of that.
+    pub is_overdrawn: bool,
 }
 
 impl Unsaved {
@@ -173,7 +173,8 @@ impl Unsaved {
             refused: None,
             is_mapped: false,
             may_precede_removal: false,
-            has_commit: false,
+            room: None,
+            is_overdrawn: false,
         }
     }
 }
@@ -212,7 +213,6 @@ impl OpenFile {
             progress: Progress::new(),
             database: None,
             index: None,
-            kept_under: None,
             refused_close: None,
             public_base: None,
             is_announced: false,
@@ -287,11 +287,6 @@ impl OpenFile {
     /// Changes the unsaved writes, if there are any.
     pub async fn update_unsaved(&self, change: impl FnOnce(&mut Unsaved)) {
         self.state.lock().await.unsaved.as_mut().map(change);
-    }
-
-    /// Whether its writes are [kept](crate::open::refusals).
-    pub async fn is_kept(&self) -> bool {
-        self.state.lock().await.kept_under.is_some()
     }
 }
 
@@ -388,7 +383,7 @@ impl State {
     }
 
     fn has_writes_to_discard(&self) -> bool {
-        self.kept_under.is_none() && self.refused_close.is_some()
+        self.refused_close.is_some() && !self.is_built_on()
     }
 
     /// Throws the unsaved writes away.

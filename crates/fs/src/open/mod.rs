@@ -22,6 +22,7 @@ pub(crate) mod read_ahead;
 pub(crate) mod reading;
 pub(crate) mod recovery;
 pub(crate) mod refusals;
+pub(crate) mod room;
 pub(crate) mod save;
 mod shortfall;
 pub(crate) mod stage;

@@ -1,32 +1,19 @@
-//! What becomes of writes when a full disk refuses to save them.
+//! What becomes of a file's other writes when one is refused, or when a save fails for a lost lock or a bad disk.
 //!
-//! They stay staged while a program can still ask again. A document's writes are then thrown away: when its
-//! last writer has closed it, or gives up its lock. That leaves the last saved version, and the program is told.
-//! The same becomes of a rewrite once one of its writes has been refused, though the rest would fit.
-//! If other handles' writes are mixed with it by then, all of it is set aside as a conflict copy.
-//!
-//! Other writes have been built on by then, so that taking them back would give wrong answers: a log's
-//! commits are in its database's index, and a mapping's pages are in the memory of every program that shares it.
-//! Those are *kept* until there is room. Programs on this node go on seeing them, and those on other nodes
-//! can take no lock on the file or database meanwhile.
+//! **A rewrite that lacks a refused write is never called whole.** Its close fails, and its writes are thrown away with its last
+//! descriptor, which leaves the last saved version. If other handles' writes are mixed with it by then, all of it is set aside
+//! as a conflict copy. A full disk refuses only writes: see [`room`](crate::open::room).
 
 use std::sync::Arc;
-
-use hawser_content::Purpose;
-use hawser_site::{Family, Lock, Mode};
-use hawser_tree::Companion;
 
 use crate::open::file::{OpenFile, State};
 use crate::open::handles::Handle;
 use crate::open::save::{Occasion, Turn};
 use crate::{Errno, FileSystem, HandleId, Result};
 
-/// For what others save between a write and its close.
-const MARGIN_BYTES: u64 = 32 << 20;
-
 impl State {
     /// Whether programs have built on the unsaved writes, which must then not be thrown away.
-    fn is_built_on(&self) -> bool {
+    pub fn is_built_on(&self) -> bool {
         self.database.is_some() || self.unsaved.as_ref().is_some_and(|unsaved| unsaved.is_mapped)
     }
 
@@ -50,47 +37,6 @@ impl State {
 }
 
 impl FileSystem {
-    /// Call it after a write. Windows tells no program that its close has failed, so if other nodes
-    /// may lack the room, each of Samba's writes is saved at once, and fails if that does.
-    pub(crate) async fn refuse_in_time(&self, handle: &Handle, turn: &Turn<'_>) -> Result<()> {
-        if handle.of_samba().is_none() || !self.has_neighbours() {
-            return Ok(());
-        }
-        let own =
-            handle.file.state.lock().await.unsaved.as_ref().map_or(0, |it| it.stage.room_needed_elsewhere());
-        if own > 0 && self.0.site.majority_may_lack(own + self.0.staging.taken_bytes() + MARGIN_BYTES).await {
-            self.save(&handle.file, turn, Occasion::Unasked).await?;
-        }
-        Ok(())
-    }
-
-    /// Call it after every save. It begins to keep the file's writes, or ends that.
-    pub(crate) async fn keep_if_refused(&self, file: &OpenFile, turn: &Turn<'_>, saved: Result<()>) {
-        let (site, state) = (&self.0.site, file.state.lock().await);
-        let (was, locked) = (state.kept_under, state.database.unwrap_or(file.ino));
-        let is_built_on = state.unsaved.is_some() && state.is_built_on();
-        let keeps = saved == Err(Errno::NOSPC) && is_built_on && site.is_locked_here(locked);
-        let uid = state.unsaved.as_ref().map_or(0, |unsaved| unsaved.uid);
-        drop(state);
-        match was {
-            None if keeps => {
-                let (family, owner, mode) = (Family::Unsaved, file.ino.0, Mode::Shared);
-                site.lock(Lock { file: locked, place: None, family, owner, pid: 0, uid, range: 0..=0, mode })
-                    .await;
-                file.state.lock().await.kept_under = Some(locked);
-                // The new lock must not stand in for one that was lost.
-                self.discard_unlocked_writes(file, turn).await;
-            }
-            Some(_) if !keeps => {
-                if let Err(error) = saved {
-                    self.discard_writes(file, &mut *file.state.lock().await, error);
-                }
-                self.stop_keeping(file).await;
-            }
-            _ => {}
-        }
-    }
-
     /// Whether a close has failed, and its program is not seen to have the file open still.
     pub(crate) async fn may_have_refused_last_close(&self, state: &State) -> bool {
         match state.refused_close.filter(|_| !state.is_built_on()).map(|(id, _)| self.0.handles.get(id)) {
@@ -147,55 +93,6 @@ impl FileSystem {
         true
     }
 
-    /// A search for room is for a program that waits, so this saves only once there is some.
-    pub(crate) async fn try_kept_writes_again(&self, file: &OpenFile) {
-        let turn = file.turn.lock().await;
-        self.discard_unlocked_writes(file, &turn).await;
-        if file.is_unlinked(&self.0.site, &*file.state.lock().await)
-            || self.space().is_ok_and(|space| space.free_bytes > 0)
-        {
-            // If it is refused again, they are still kept.
-            let _ = self.save_if_written(file, &turn).await;
-        }
-    }
-
-    /// Like [`Self::save_all`], for when this node or its majority is about to go. Writes that are refused then
-    /// could never be saved, so they may use the disks' reserves.
-    pub async fn save_all_for_the_last_time(&self) -> Result<()> {
-        if self.save_all().await.is_ok() {
-            return Ok(());
-        }
-        let mut files = Vec::new();
-        for file in self.0.files.all() {
-            let state = file.state.lock().await;
-            let is_companion = Companion::of(&state.item.place.name).is_some();
-            files.push(((!state.is_built_on(), !is_companion), file.clone()));
-        }
-        // There may not be room for all. Programs have built on some, and a database needs its journal.
-        files.sort_by_key(|(rank, _)| *rank);
-        let mut outcome = Ok(());
-        for (_, file) in files {
-            let (turn, mut state) = (self.turn_to_save(&file).await, file.state.lock().await);
-            if state.refused_close.is_some() && !state.is_built_on() {
-                continue;
-            }
-            if let Some(stage) = state.unsaved.as_mut().and_then(|unsaved| Arc::get_mut(&mut unsaved.stage)) {
-                stage.purpose = Purpose::Last;
-            }
-            drop(state);
-            outcome = outcome.and(self.save_if_written(&file, &turn).await);
-        }
-        outcome
-    }
-
-    /// The caller has the file's turn, and its writes have been saved or thrown away.
-    pub(crate) async fn stop_keeping(&self, file: &OpenFile) {
-        let kept_under = file.state.lock().await.kept_under.take();
-        if let Some(locked) = kept_under {
-            self.0.site.unlock(locked, Family::Unsaved, file.ino.0, 0..=0).await;
-        }
-    }
-
     /// `handle` is being released. If it was the last to have a part in the unsaved writes, their save has failed.
     pub(crate) fn leave_unsaved_writes(&self, handle: &Handle, state: &mut State) {
         let is_unlinked = handle.file.is_unlinked(&self.0.site, state);
@@ -217,10 +114,6 @@ impl FileSystem {
 
     /// Throws the unsaved writes away.
     pub(crate) fn discard_writes(&self, file: &OpenFile, state: &mut State, reason: Errno) {
-        if state.kept_under.is_some() && state.unsaved.is_some() {
-            let (ino, name) = (file.ino.0, &state.item.place.name);
-            tracing::error!(ino, ?name, "writes that were waiting for room on the disk are lost: {reason}");
-        }
         if state.unsaved.as_ref().is_some_and(|unsaved| unsaved.is_mapped) {
             self.fail_mappings(file, state, reason);
         }

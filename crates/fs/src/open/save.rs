@@ -19,6 +19,7 @@ use crate::open::handles::Handle;
 use crate::open::held_save::HeldSave;
 use crate::open::own_side::OwnSide;
 use crate::open::progress::Change;
+use crate::open::room::LOOK_AGAIN_AFTER;
 use crate::open::stage::Stage;
 use crate::open::truncation::Spared;
 use crate::sqlite::Role;
@@ -64,22 +65,50 @@ enum Unbuilt {
 pub(crate) type Turn<'a> = MutexGuard<'a, ()>;
 
 impl FileSystem {
-    /// If it fails, the writes stay staged [for now](crate::open::refusals).
+    /// It [waits for room](crate::open::room). If it fails, the writes stay staged [for now](crate::open::refusals).
     pub(crate) async fn save(&self, file: &OpenFile, turn: &Turn<'_>, occasion: Occasion) -> Result<()> {
         if occasion == Occasion::Unasked && file.state.lock().await.unsaved.is_none() {
             return self.show_instead(file, turn, None, false).await;
         }
         self.release_finished_save(file, turn).await;
         let saved = match self.save_journal_of(file, turn).await {
-            Ok(()) => self.save_despite_other_nodes(file, occasion).await,
+            Ok(()) => self.save_despite_full_disks(file, turn, occasion).await,
             refused => refused,
         };
         if saved.is_err() {
             let State { unsaved, progress, .. } = &mut *file.state.lock().await;
             unsaved.iter().flat_map(|it| it.writers.keys()).for_each(|id| progress.set_half_way(*id, true));
         }
-        self.keep_if_refused(file, turn, saved).await;
         saved
+    }
+
+    /// The grant may be gone: with a node that has died, or on a large disk that another program has filled at a stroke.
+    async fn save_despite_full_disks(
+        &self,
+        file: &OpenFile,
+        turn: &Turn<'_>,
+        occasion: Occasion,
+    ) -> Result<()> {
+        self.cover_overdraft(file, occasion != Occasion::Unasked).await?;
+        let mut has_waited = false;
+        loop {
+            let saved = self.save_despite_other_nodes(file, occasion).await;
+            // One that only empties a file was promised nothing.
+            let has_bytes = |unsaved: &Unsaved| unsaved.stage.size(0) > 0;
+            if saved != Err(Errno::NOSPC) || !file.state.lock().await.unsaved.as_ref().is_some_and(has_bytes)
+            {
+                return saved;
+            }
+            if !std::mem::replace(&mut has_waited, true) {
+                tracing::warn!(ino = file.ino.0, "a save is waiting for room on the disks");
+            }
+            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
+            self.discard_unlocked_writes(file, turn).await;
+            let state = file.state.lock().await;
+            if state.unsaved.is_none() {
+                return Err(state.discarded_for);
+            }
+        }
     }
 
     async fn save_despite_other_nodes(&self, file: &OpenFile, occasion: Occasion) -> Result<()> {
@@ -160,7 +189,6 @@ impl FileSystem {
         let _base_pin = site.content().pin(base);
         drop(state);
 
-        let is_last = stage.purpose == Purpose::Last;
         let appended_at = stage.only_appends().then_some(base.size);
         let built = match self.build(uid, base, tail, stage).await {
             Err(Unbuilt::BaseIsGone) => {
@@ -187,11 +215,7 @@ impl FileSystem {
         if let Some(built) = apart
             && !is_unlinked().await
         {
-            let secured = match is_last {
-                true => site.secure_all(&[content], Purpose::Last).await,
-                false => site.secure_for(uid, built).await,
-            };
-            secured.map_err(Cause::errno)?;
+            self.secure_save(uid, built).await.map_err(Cause::errno)?;
         }
 
         self.check_not_started(file.ino, mode).await?;
@@ -243,11 +267,12 @@ impl FileSystem {
             self.finish_save(file, &mut state, item, occasion);
         }
         drop(state);
-        if apart.is_some() && securing_since.elapsed() > SURELY_KEPT_FOR && !is_unlinked().await {
+        if let Some(built) = apart
+            && securing_since.elapsed() > SURELY_KEPT_FOR
+            && !is_unlinked().await
+        {
             // The save has taken effect, so it is too late to refuse it.
-            let purpose = if is_last { Purpose::Last } else { Purpose::Save };
-            let secure = async || site.secure_all(&[content], purpose).await;
-            while let Err(error) = secure().await {
+            while let Err(error) = self.secure_save(uid, built).await {
                 if error != BytesError::Full {
                     return Err(error.errno());
                 }
@@ -255,6 +280,15 @@ impl FileSystem {
             }
         }
         Ok(Attempt::Done)
+    }
+
+    async fn secure_save(&self, uid: u32, saved: &Saved) -> Result<(), BytesError> {
+        match self.0.site.secure_for(uid, saved).await {
+            Err(BytesError::Full) if self.purpose_of_saves() == Purpose::Last => {
+                self.0.site.secure_all(&[saved.content], Purpose::Last).await
+            }
+            secured => secured,
+        }
     }
 
     /// The content that `stage` makes of `base`, in this node's store. An empty file takes no room
@@ -271,11 +305,12 @@ impl FileSystem {
             return Ok(None);
         }
         let attempt = || async {
+            let purpose = self.purpose_of_saves();
             if base == Content::EMPTY && stage.size(0) <= BUILT_IN_PLACE_BYTES {
-                return stage.build(base, tail);
+                return stage.build(base, tail, purpose);
             }
             let stage = stage.clone();
-            hawser_site::blocking(move || stage.build(base, tail)).await
+            hawser_site::blocking(move || stage.build(base, tail, purpose)).await
         };
         let mut built = attempt().await;
         if let Err(hawser_content::Error::Missing(_) | hawser_content::Error::Damaged(_)) = built {
@@ -361,7 +396,7 @@ impl FileSystem {
         };
         let save = if let Some(own) = own_side { own.redirect(save) } else { save };
         let call = Call::Save(save.clone());
-        let is_stopped = || self.has_unlocked_writes(file.ino, state);
+        let is_stopped = || self.has_unlocked_writes(state);
         let saved = match own_side.is_none() && self.are_writers_shut_out(file, state) && !is_stopped() {
             true => Err(CallError::Forgotten),
             false => self.call_unless(is_stopped, unsaved.uid, call, cargo.clone()).await?,
@@ -481,15 +516,10 @@ impl FileSystem {
     pub(crate) async fn let_go(&self, handle: &Handle, turn: &Turn<'_>) {
         self.keep_commits_of_removed_log(&handle.file, turn).await;
         let is_shared_half = self.take_over_broken_rewrite(handle, turn).await;
-        let (site, mut state) = (&self.0.site, handle.file.state.lock().await);
+        let mut state = handle.file.state.lock().await;
         let was_refused =
             state.refusal_of(handle.id).is_some() || state.check_whole(handle.id, Occasion::Close).is_err();
         self.leave_unsaved_writes(handle, &mut state);
-        if state.unsaved.is_none() || handle.file.is_unlinked(site, &state) {
-            drop(state);
-            self.stop_keeping(&handle.file).await;
-            state = handle.file.state.lock().await;
-        }
         let has_failed = state.abandoned.remove(&handle.id).is_some() || was_refused;
         // What earlier closes saved of a file that it had emptied was only a beginning.
         let has_emptied =

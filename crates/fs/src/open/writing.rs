@@ -5,8 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use hawser_tree::Companion;
-
 use crate::callers::process::Process;
 use crate::error::Cause;
 use crate::file_system::now;
@@ -136,30 +134,39 @@ impl FileSystem {
             _ => edit,
         };
         self.admit_edit(handle, &mut state, &edit).await?;
-        // Without `fsync` this is how a program hears that its commits are no longer being saved.
-        let is_refused_log = state.kept_under.is_some()
-            && state.unsaved.as_ref().is_some_and(|unsaved| unsaved.has_commit)
-            && matches!(edit, Edit::Write { .. })
-            && self.role_of(&state.item).companion == Some(Companion::Wal);
-        if is_refused_log || state.unsaved.as_ref().is_some_and(|unsaved| !unsaved.stage.takes(&edit)) {
+        if state.unsaved.as_ref().is_some_and(|unsaved| !unsaved.stage.takes(&edit)) {
             drop(state);
             self.save(file, &turn, Occasion::StageFull).await?;
             state = file.state.lock().await;
         }
+        let grant = match source {
+            Source::Mapping => self.room_for_page(&state, &edit),
+            Source::Call { .. } => {
+                drop(state);
+                let grant = self.room_for(handle, &edit, &turn).await?;
+                state = file.state.lock().await;
+                Some(grant)
+            }
+        };
         if Change::by(&edit, state.base().size) == Change::Rewritten {
             self.announce_overwrite(file.ino, &mut state, handle.author()).await;
         }
         let is_late = self.store_covers_later_save(&state, &edit, was).await;
         let mut staged = self.stage_from(source, handle, &mut state, &edit);
         state.unsaved.iter_mut().for_each(|unsaved| unsaved.overwritten.is_known_to_cover |= is_late);
-        let unsaved_bytes = state.unsaved.as_ref().map_or(0, |unsaved| unsaved.stage.room_needed());
-        drop(state);
-        let mut room = self.0.site.search_for_room(Some(handle.author()), unsaved_bytes);
-        while staged == Err(Errno::NOSPC) && room.find().await {
-            staged = self.stage_from(source, handle, &mut *file.state.lock().await, &edit);
+        let mut room = self.0.site.search_for_room(Some(handle.author()), 0);
+        while staged == Err(Errno::NOSPC) {
+            drop(state);
+            if !room.find().await {
+                return staged;
+            }
+            state = file.state.lock().await;
+            staged = self.stage_from(source, handle, &mut state, &edit);
         }
         staged?;
-        self.refuse_in_time(handle, &turn).await
+        state.unsaved.iter_mut().for_each(|unsaved| unsaved.is_overdrawn |= grant.is_none());
+        state.add_room(grant);
+        Ok(())
     }
 
     /// The caller has the file's turn.

@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use super::{journal, wal};
 use crate::error::Cause;
 use crate::file_system::{Shared, now};
-use crate::open::file::{OpenFile, Unsaved};
+use crate::open::file::OpenFile;
 use crate::open::handles::Handle;
 use crate::open::save::{Occasion, Turn};
 use crate::{Errno, FileSystem, Result};
@@ -98,25 +98,18 @@ impl FileSystem {
         Some(Files { holds_place: place == database.place, database, log, kind, index })
     }
 
-    /// If the release of `handle` would throw away a database's writes, or let other sites see a part of one that
-    /// is in use, puts that off until they are saved and it no longer is, and returns true.
+    /// If the release of `handle` would let other sites see a part of a database that is in use, puts that off until
+    /// it no longer is, and returns true.
     pub(crate) async fn let_go_with_database(&self, handle: &Arc<Handle>, _: &Turn<'_>) -> bool {
         let mut state = handle.file.state.lock().await;
         // Files that are only being copied here must stay just as they are.
         let Some(locked) = state.database else { return false };
-        let is_last_writer = |unsaved: &Unsaved| unsaved.writers.keys().eq([&handle.id]);
-        let is_kept = state.kept_under.is_some() && state.unsaved.as_ref().is_some_and(is_last_writer);
-        if !is_kept {
-            self.leave_unsaved_writes(handle, &mut state);
-            if state.holders != [handle.id] || self.database_with_companion(&state.item).is_none() {
-                return false;
-            }
+        self.leave_unsaved_writes(handle, &mut state);
+        if state.holders != [handle.id] || self.database_with_companion(&state.item).is_none() {
+            return false;
         }
         let (fs, handle, ino) = (self.clone(), handle.clone(), state.item.ino);
         tokio::spawn(async move {
-            while handle.file.is_kept().await {
-                sleep(TRY_AGAIN_AFTER / 10).await;
-            }
             loop {
                 fs.0.site.watch_locks(|| !fs.is_in_use(ino)).await;
                 if fs.clear_up(ino, LeftBy::Program(locked)).await {

@@ -4,7 +4,6 @@
 //! that makes a commit saves it**: the one that ends a commit frame in a log, or that voids a journal. The database is saved
 //! before a log or journal is voided, and before it is renamed. A log is also saved when its write lock is given up.
 
-use std::mem::replace;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -53,18 +52,13 @@ impl FileSystem {
         if let Some(database) = &database
             && database.state.lock().await.unsaved.is_some()
         {
-            let saved = self.save_if_written(database, &self.turn_to_save(database).await).await;
-            // The commit waits for room together with its pages.
-            if step.commits && database.is_kept().await {
-                return stage.await;
-            }
-            saved?;
+            self.save_if_written(database, &self.turn_to_save(database).await).await?;
         }
         stage.await?;
         if !step.commits {
             return Ok(());
         }
-        self.save_or_keep(&handle.file).await?;
+        self.save_commit(&handle.file).await?;
         // They may have been thrown away just before that.
         handle.file.state.lock().await.abandoned.get(&handle.id).map_or(Ok(()), |error| Err(*error))?;
         if let Some(database) = database {
@@ -96,15 +90,11 @@ impl FileSystem {
         Step { voids_for: role.database.filter(|_| voids), commits }
     }
 
-    /// Saves a commit. Writes that a full disk refuses are [kept](crate::open::refusals).
-    async fn save_or_keep(&self, file: &OpenFile) -> Result<()> {
-        let had_commit = file.state.lock().await.unsaved.as_mut().map(|it| replace(&mut it.has_commit, true));
-        let Some(had_commit) = had_commit else { return Ok(()) };
-        if had_commit && file.is_kept().await {
+    async fn save_commit(&self, file: &OpenFile) -> Result<()> {
+        if file.state.lock().await.unsaved.is_none() {
             return Ok(());
         }
-        let saved = self.save_if_written(file, &self.turn_to_save(file).await).await;
-        if file.is_kept().await { Ok(()) } else { saved }
+        self.save_if_written(file, &self.turn_to_save(file).await).await
     }
 
     /// Call it before `range` of `file` is unlocked. If that ends a transaction in a log, this saves the log.
@@ -118,7 +108,7 @@ impl FileSystem {
         let Some(wal) = database.and_then(|it| self.open_companion(it, Companion::Wal)) else {
             return Ok(());
         };
-        self.save_or_keep(&wal).await
+        self.save_commit(&wal).await
     }
 
     /// Call it before any save. Whoever asks for that, a database's new pages must not be durable before the journal that undoes them.

@@ -1,6 +1,6 @@
 //! Sending the pieces of a large file to the neighbours while it is still being written.
 //!
-//! Nothing relies on it: the save asks for the whole file as always, and finds most of it there.
+//! No save relies on it: each asks for the whole file as always, and finds most of it there.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -31,17 +31,18 @@ pub(super) struct Windows(Mutex<HashMap<NodeId, Arc<Semaphore>>>);
 
 impl Site {
     /// Offers the neighbours a `piece` whose new chunks are `fresh`. The call may wait for the disk.
-    /// The future ends once a majority has answered, so that a writer does not get far ahead of them.
-    pub fn send_ahead(&self, piece: &Saved, mut fresh: Vec<Blob>) -> impl Future<Output = ()> + use<> {
-        let request = (self.nodes().len() > 1 && !fresh.is_empty()).then(|| {
+    /// The future ends once a majority has answered, so that a writer does not get far ahead of them. It says
+    /// whether a majority has the piece, which then needs no [grant](super::grants).
+    pub fn send_ahead(&self, piece: &Saved, mut fresh: Vec<Blob>) -> impl Future<Output = bool> + use<> {
+        let request = (self.nodes().len() > 1).then(|| {
             fresh.extend(serve::load(self.content(), &piece.fresh, usize::MAX));
             Bytes::from(codec::encode(&Keep::Piece { content: piece.content, offered: fresh }))
         });
         self.clone().offer_piece(request)
     }
 
-    async fn offer_piece(self, request: Option<Bytes>) {
-        let Some(request) = request else { return };
+    async fn offer_piece(self, request: Option<Bytes>) -> bool {
+        let Some(request) = request else { return true };
         let mut neighbours = self.nodes();
         // A new node is busy copying. Pieces would queue up on its way in, and it would pull them all again.
         neighbours.retain(|node| node.voter);
@@ -52,15 +53,16 @@ impl Site {
             let mut windows = self.0.keeper.windows.0.lock();
             let window = windows.entry(node.id).or_insert_with(|| Semaphore::new(MAX_UNANSWERED).into());
             let Ok(place) = window.clone().try_acquire_owned() else { continue };
-            let (site, request, (answered, answer)) =
-                (self.clone(), request.clone(), oneshot::channel::<()>());
+            let (site, request, (answered, answer)) = (self.clone(), request.clone(), oneshot::channel());
             self.spawn(async move {
-                site.ask::<Result<(), Trouble>>(&node, Service::Pieces, request).await;
-                drop((place, answered));
+                let answer = site.ask::<Result<(), Trouble>>(&node, Service::Pieces, request).await;
+                drop(place);
+                _ = answered.send(answer == Some(Ok(())));
             });
             answers.push(answer);
         }
         drop(request);
-        let _ = tokio::time::timeout(PATIENCE, answers.take(needed).count()).await;
+        let holders = answers.take(needed).filter(|has_it| std::future::ready(*has_it == Ok(true)));
+        tokio::time::timeout(PATIENCE, holders.count()).await == Ok(needed)
     }
 }

@@ -48,17 +48,27 @@ struct Cost {
     memory_bytes: u64,
 }
 
+impl Cost {
+    /// Fails if it would not fit in `room` even alone. Root's then needs none on the disk.
+    fn check(self, uid: u32, room: Self) -> Result<(), BytesError> {
+        let fits = self.memory_bytes <= room.memory_bytes && (uid == 0 || self.disk_bytes <= room.disk_bytes);
+        if fits { Ok(()) } else { Err(BytesError::Full) }
+    }
+
+    fn of(attrs_bytes: usize, stored_bytes: usize) -> Self {
+        let disk_bytes = if stored_bytes <= SMALL_ATTRS_BYTES { 0 } else { COPIES * stored_bytes as u64 };
+        Self { disk_bytes, memory_bytes: COPIES * attrs_bytes as u64 }
+    }
+}
+
 /// The changes of large attributes that have been admitted, and whose rows may be yet to come.
 #[derive(Default)]
 struct Rewrites(Vec<(Instant, Cost)>);
 
 impl Rewrites {
-    /// Whether it fits in `room` beside the others, or fails if waiting for those would not help. Root's needs no
-    /// room on the disk if it is alone.
+    /// Whether it fits in `room` beside the others, or fails if waiting for those would not help.
     fn admit(&mut self, uid: u32, cost: Cost, room: Cost) -> Result<bool, BytesError> {
-        if cost.memory_bytes > room.memory_bytes || uid != 0 && cost.disk_bytes > room.disk_bytes {
-            return Err(BytesError::Full);
-        }
+        cost.check(uid, room)?;
         self.0.retain(|(at, _)| at.elapsed() < WRITTEN_AFTER);
         let admitted = |part: fn(&Cost) -> u64| self.0.iter().map(|(_, cost)| part(cost)).sum::<u64>();
         let on_disk = admitted(|it| it.disk_bytes);
@@ -111,23 +121,32 @@ impl Site {
         if attrs_bytes <= SMALL_ATTRS_BYTES {
             return Ok(());
         }
-        let allowances = &self.0.keeper.allowances;
-        let disk_bytes = if stored_bytes <= SMALL_ATTRS_BYTES { 0 } else { COPIES * stored_bytes as u64 };
+        let (rewrites, cost) = (&self.0.keeper.allowances.rewrites, Cost::of(attrs_bytes, stored_bytes));
         loop {
-            let space = self.content().space()?;
-            let spare_bytes =
-                (space.free_bytes + space.reserve_bytes / 4).saturating_sub(space.deficit_bytes);
-            let memory = self.view().rows.room_behind(space.available_bytes);
-            let room = Cost {
-                disk_bytes: if allowances.is_low_on_majority.load(Relaxed) { 0 } else { spare_bytes },
-                memory_bytes: memory.unwrap_or(u64::MAX),
-            };
-            let cost = Cost { disk_bytes, memory_bytes: COPIES * attrs_bytes as u64 };
-            if allowances.rewrites.lock().admit(uid, cost, room)? {
+            let room = self.room_for_rewrites()?;
+            if rewrites.lock().admit(uid, cost, room)? {
                 return Ok(());
             }
             sleep(ROLL_CALL).await;
         }
+    }
+
+    /// Fails if [`Self::admit_rewrite`] would now, so that a write is refused and not its save.
+    pub fn check_rewrite(&self, uid: u32, attrs_bytes: usize) -> Result<(), BytesError> {
+        if attrs_bytes <= SMALL_ATTRS_BYTES {
+            return Ok(());
+        }
+        Cost::of(attrs_bytes, attrs_bytes).check(uid, self.room_for_rewrites()?)
+    }
+
+    fn room_for_rewrites(&self) -> Result<Cost, BytesError> {
+        let space = self.content().space()?;
+        let spare_bytes = (space.free_bytes + space.reserve_bytes / 4).saturating_sub(space.deficit_bytes);
+        let is_low_on_majority = self.0.keeper.allowances.is_low_on_majority.load(Relaxed);
+        Ok(Cost {
+            disk_bytes: if is_low_on_majority { 0 } else { spare_bytes },
+            memory_bytes: self.view().rows.room_behind(space.available_bytes).unwrap_or(u64::MAX),
+        })
     }
 
     pub(super) async fn watch_reserves(&self) {

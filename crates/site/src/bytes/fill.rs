@@ -167,7 +167,8 @@ impl Site {
             self.scrub_now_and_then(),
             self.watch_damage(),
             self.watch_for_cargo(),
-            self.watch_reserves()
+            self.watch_reserves(),
+            self.renew_grants()
         );
     }
 

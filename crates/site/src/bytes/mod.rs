@@ -12,9 +12,11 @@ mod cargo;
 mod damage;
 mod departure;
 mod fill;
+mod grants;
 mod guarantee;
 mod history;
 mod last_copies;
+mod ledger;
 mod missing;
 mod pull;
 mod reach;
@@ -25,7 +27,6 @@ mod search;
 mod secure;
 mod serve;
 mod share;
-mod spare;
 mod stranded;
 mod usage;
 mod wholesale;
@@ -46,8 +47,10 @@ pub use cargo::Cargo;
 pub use damage::{Damage, holds_sound};
 pub use departure::Departure;
 pub(crate) use fill::{Filled, Filling};
+pub use grants::{Grant, Reclaim};
 pub(crate) use guarantee::release_history;
 pub(crate) use last_copies::{OnlyCopies, Thinning, note_thinning};
+pub use ledger::OnFullDisk;
 use pull::{Goal, Trouble};
 pub use reach::SitePin;
 pub(crate) use retired::Retired;
@@ -100,7 +103,7 @@ pub(crate) struct Keeper {
     room: room::Room,
     allowances: allowance::Allowances,
     windows: ahead::Windows,
-    spare: spare::Spare,
+    grants: grants::Grants,
     direct_reads: Semaphore,
     takes_cargo: AtomicBool,
     convoy: secure::Convoy,
@@ -130,7 +133,7 @@ impl Keeper {
             room: Default::default(),
             allowances: Default::default(),
             windows: Default::default(),
-            spare: Default::default(),
+            grants: grants::Grants::new(),
             direct_reads: Semaphore::new(direct_reads),
             convoy: Default::default(),
             secured: Mutex::default(),

@@ -233,7 +233,8 @@ impl Site {
         if !repairs.is_empty() {
             match self.pull_durably(repairs, Vec::new(), Some(from)).await {
                 // The file had that damage before it was changed, and the change should not be refused for it.
-                Err(Trouble::Nowhere | Trouble::Unlikely) if purpose == Purpose::Save => {}
+                Err(Trouble::Nowhere | Trouble::Unlikely)
+                    if matches!(purpose, Purpose::Save | Purpose::Granted) => {}
                 // Another site has it, so there is no need to wait for a node that is down.
                 Err(Trouble::Unlikely) => return Err(Trouble::Nowhere),
                 repaired => drop(repaired?),

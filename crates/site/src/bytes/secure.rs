@@ -22,7 +22,7 @@ use crate::{NodeStatus, Role, Site, address_of, or_wait};
 /// A save sends this much unasked. Neighbours pull the rest, at their own pace.
 const OFFERED_BYTES: usize = 1 << 20;
 
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+pub(super) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// How long a save that is on a majority waits for a majority of the [proposed voters](crate::voters) too.
 const PROPOSAL_PATIENCE: Duration = Duration::from_secs(30);
@@ -255,7 +255,7 @@ impl Site {
 
 /// The nodes that are worth waiting for. One that is down may come back, unless a newcomer is taking
 /// its place: that one then answers for it, and cannot vote for as long as it is too full.
-fn may_yet_hold(nodes: &[NodeStatus], has_refused: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+pub(super) fn may_yet_hold(nodes: &[NodeStatus], has_refused: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
     let (refused, rest): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| has_refused(node.member.id));
     let replaced = refused.iter().filter(|node| !node.voter).count();
     let (down, up): (Vec<_>, Vec<_>) =

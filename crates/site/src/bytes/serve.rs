@@ -15,7 +15,7 @@ use super::last_copies::sound_among;
 use super::pull::{Goal, Trouble};
 use super::stranded::Roots;
 use super::wholesale::PIECES_PER_BATCH;
-use super::{BytesError, MESSAGE_BYTES, room};
+use super::{BytesError, MESSAGE_BYTES, grants, room};
 use crate::Site;
 
 /// A thousand blobs from a bucket or a spinning disk can take longer than the asker waits. It would then
@@ -75,6 +75,8 @@ pub(super) enum Give {
     Roots(Roots),
     /// The reply is `u64`: how much it has room to save.
     FreeBytes,
+    /// About the room that it keeps for the asker's writes.
+    Grant(grants::Request),
 }
 
 impl Site {
@@ -101,8 +103,16 @@ impl Site {
                     }
                     _ => None,
                 };
+                // Only a program's save has a user.
+                let is_granted = saver.is_some() && self.0.keeper.grants.has_room_for(from);
+                let may_search = purpose == Purpose::Save;
+                let purpose = if is_granted && may_search { Purpose::Granted } else { purpose };
+                if purpose == Purpose::Granted {
+                    pulled = self.vouch(&contents, purpose, Vec::new(), from).await;
+                }
                 let mut room = self.search_for_room(saver, bytes);
-                while let (Err(Trouble::Local(BytesError::Full)), Purpose::Save) = (&pulled, purpose)
+                while may_search
+                    && matches!(pulled, Err(Trouble::Local(BytesError::Full)))
                     && room.find().await
                 {
                     pulled = self.vouch(&contents, purpose, Vec::new(), from).await;
@@ -130,6 +140,7 @@ impl Site {
             Ok(Give::Roots(roots)) => {
                 return self.list_roots(roots).await.map(|it| codec::encode(&it)).unwrap_or_default().into();
             }
+            Ok(Give::Grant(request)) => return self.serve_grant(from, request).await.into(),
             Ok(Give::Unnamed | Give::Sound(_)) => drop(self.confirmed().await),
             _ => {}
         }
@@ -183,7 +194,7 @@ impl Site {
                 lend(&site, from, content);
                 store.holds(content).map(|holds| codec::encode(&holds)).unwrap_or_default()
             }
-            Ok(Give::LastWrites(_) | Give::Roots(_)) | Err(_) => Vec::new(),
+            Ok(Give::LastWrites(_) | Give::Roots(_) | Give::Grant(_)) | Err(_) => Vec::new(),
         };
         self.with_store(move |store| answer(&store.without_waiting())).await.into()
     }

@@ -33,7 +33,7 @@ pub enum Family {
     Posix,
     /// From `flock`, on the whole file.
     Flock,
-    /// Taken by no program: the node has writes to the file, or to its companions, that it cannot save yet.
+    /// Taken only by nodes of earlier releases: the node has writes to the file, or to its companions, that it cannot save yet.
     /// Until it has, programs on other nodes get no more locks on them.
     Unsaved,
     /// Stands for a mapping that is shared and writable. It is only ever shared.

@@ -11,9 +11,15 @@ use hawser_content::Saved;
 #[derive(Clone, Debug)]
 pub(super) enum Extent {
     Memory(Bytes),
-    /// A range of a piece that has been put in the content store, and is pinned there. Last comes the room
-    /// that saving will need in order to join its beginning to what is before it.
-    Stored(Arc<Saved>, Range<u64>, u64),
+    /// A range of a piece that has been put in the content store, and is pinned there.
+    Stored {
+        piece: Arc<Saved>,
+        range: Range<u64>,
+        /// The room that saving will need in order to join its beginning to what is before it.
+        seam_bytes: u64,
+        /// A majority of the site has the piece.
+        is_shared: bool,
+    },
     Zeros(u64),
 }
 
@@ -21,25 +27,26 @@ impl Extent {
     pub fn len(&self) -> u64 {
         match self {
             Self::Memory(data) => data.len() as u64,
-            Self::Stored(_, range, _) => range.end - range.start,
+            Self::Stored { range, .. } => range.end - range.start,
             Self::Zeros(len) => *len,
         }
     }
 
-    fn data_bytes(&self) -> u64 {
-        if let Self::Zeros(_) = self { 0 } else { self.len() }
+    fn unshared_bytes(&self) -> u64 {
+        if let Self::Zeros(_) | Self::Stored { is_shared: true, .. } = self { 0 } else { self.len() }
     }
 
     fn seam_bytes(&self) -> u64 {
-        if let Self::Stored(.., seam_bytes) = self { *seam_bytes } else { 0 }
+        if let Self::Stored { seam_bytes, .. } = self { *seam_bytes } else { 0 }
     }
 
     fn slice(&self, from: u64, to: u64) -> Self {
         match self {
             Self::Memory(data) => Self::Memory(data.slice(from as usize..to as usize)),
-            Self::Stored(piece, range, seam_bytes) => {
+            Self::Stored { piece, range, seam_bytes, is_shared } => {
                 let seam_bytes = if from == 0 { to.min(*seam_bytes) } else { 0 };
-                Self::Stored(piece.clone(), range.start + from..range.start + to, seam_bytes)
+                let range = range.start + from..range.start + to;
+                Self::Stored { piece: piece.clone(), range, seam_bytes, is_shared: *is_shared }
             }
             Self::Zeros(_) => Self::Zeros(to - from),
         }
@@ -51,7 +58,7 @@ impl Extent {
 pub(super) struct Extents {
     by_offset: BTreeMap<u64, Extent>,
     seam_bytes: u64,
-    data_bytes: u64,
+    unshared_bytes: u64,
 }
 
 impl Extents {
@@ -64,9 +71,19 @@ impl Extents {
         self.seam_bytes
     }
 
-    /// All but the holes.
-    pub fn data_bytes(&self) -> u64 {
-        self.data_bytes
+    /// What a majority of the site has yet to store.
+    pub fn unshared_bytes(&self) -> u64 {
+        self.unshared_bytes
+    }
+
+    /// A majority of the site now has all the pieces.
+    pub fn note_all_shared(&mut self) {
+        for extent in self.by_offset.values_mut() {
+            if let Extent::Stored { range, is_shared: is_shared @ false, .. } = extent {
+                self.unshared_bytes -= range.end - range.start;
+                *is_shared = true;
+            }
+        }
     }
 
     pub fn insert(&mut self, offset: u64, extent: Extent) {
@@ -79,7 +96,7 @@ impl Extents {
 
     fn put(&mut self, offset: u64, extent: Extent) {
         self.seam_bytes += extent.seam_bytes();
-        self.data_bytes += extent.data_bytes();
+        self.unshared_bytes += extent.unshared_bytes();
         self.by_offset.insert(offset, extent);
     }
 
@@ -90,7 +107,7 @@ impl Extents {
             let last = last.clone();
             self.by_offset.remove(&start);
             self.seam_bytes -= last.seam_bytes();
-            self.data_bytes -= last.data_bytes();
+            self.unshared_bytes -= last.unshared_bytes();
             if start < range.start {
                 self.put(start, last.slice(0, range.start - start));
             }

@@ -3,6 +3,7 @@
 //! A [`Stage`] says what changed, and not what it changed: another node may save the file meanwhile,
 //! and the same changes then apply to that newer content. So every question takes the size of the base.
 
+mod cost;
 mod extents;
 mod space;
 mod stream;
@@ -92,8 +93,9 @@ pub(crate) struct Stage {
     has_offsets: bool,
     /// The file reaches at least this offset.
     end: u64,
-    /// Whose room on the disk its save may use.
-    pub purpose: Purpose,
+    /// How many edits have not begun where the one before ended, and where the last did.
+    runs: u64,
+    run_end: Option<u64>,
     stream: Stream,
     allowance: Allowance,
 }
@@ -109,7 +111,8 @@ impl Stage {
             cut: None,
             has_offsets: false,
             end: 0,
-            purpose: Purpose::Accepted,
+            runs: 0,
+            run_end: None,
             stream: Stream::default(),
             allowance: space.allowance(),
         }
@@ -126,9 +129,10 @@ impl Stage {
         fits && self.extents.count() < MAX_EXTENTS
     }
 
-    /// A write is refused, and changes nothing, if the disk would have no room to save it.
+    /// A write is refused, and changes nothing, if the disk is full.
     pub fn apply(&mut self, edit: &Edit) -> Result<()> {
         debug_assert!(self.takes(edit));
+        let runs = self.runs_with(edit);
         match *edit {
             Edit::Append(ref data) if data.is_empty() => {}
             Edit::Write { offset, ref data } => self.write(offset, data)?,
@@ -149,6 +153,7 @@ impl Stage {
                 }
             }
         }
+        (self.runs, self.run_end) = runs;
         match edit {
             Edit::Append(_) => {}
             _ => self.has_offsets = !matches!(edit, Edit::Truncate(0)),
@@ -182,6 +187,7 @@ impl Stage {
                 if self.allowance.take(data.len()) =>
             {
                 self.settle();
+                (self.runs, self.run_end) = self.runs_with(edit);
                 self.extents.insert(offset, Extent::Memory(data.clone()));
                 self.end = self.end.max(offset + data.len() as u64);
                 self.has_offsets = true;
@@ -201,15 +207,9 @@ impl Stage {
         self.extents.seam_bytes() + self.allowance.taken_bytes() as u64
     }
 
-    /// About the most that it will take of another node's disk.
-    pub fn room_needed_elsewhere(&self) -> u64 {
-        self.extents.seam_bytes() + self.extents.data_bytes()
-    }
-
     fn write(&mut self, offset: u64, data: &Bytes) -> Result<()> {
-        let has_room = |stage: &Self| {
-            stage.allowance.store().admit(stage.room_needed() + data.len() as u64, Purpose::Save)
-        };
+        // The grant may not have heard yet.
+        self.allowance.store().admit(1, Purpose::Save)?;
         if !self.stream.continues_at(offset) {
             self.settle();
             self.stream.restart_at(offset);
@@ -217,16 +217,14 @@ impl Stage {
         while self.stream.has_finished_one() {
             self.take_piece();
         }
-        let mut fits = has_room(self).is_ok() && self.allowance.take(data.len());
+        let mut fits = self.allowance.take(data.len());
         while !fits && self.stream.is_busy() {
             self.take_piece();
-            fits = has_room(self).is_ok() && self.allowance.take(data.len());
+            fits = self.allowance.take(data.len());
         }
         if !fits {
-            // This frees memory, and once compressed it may all need less of the disk.
             self.stream.restart_at(offset);
             tokio::task::block_in_place(|| self.move_to_store())?;
-            has_room(self)?;
             fits = self.allowance.take(data.len());
         }
         let extent = if fits { Extent::Memory(data.clone()) } else { self.store([data])? };
@@ -248,10 +246,13 @@ impl Stage {
     }
 
     fn take_piece(&mut self) {
-        let Some(Stored { offset, saved, is_sequel, cost_bytes }) = self.stream.take() else { return };
+        let Some(Stored { offset, saved, is_shared, is_sequel, cost_bytes }) = self.stream.take() else {
+            return;
+        };
         let size = saved.content.size;
         let seam_bytes = size.min(if is_sequel { SEQUEL_SEAM_BYTES } else { SEAM_BYTES });
-        self.extents.insert(offset, Extent::Stored(Arc::new(saved), 0..size, seam_bytes));
+        self.extents
+            .insert(offset, Extent::Stored { piece: Arc::new(saved), range: 0..size, seam_bytes, is_shared });
         self.allowance.give_back(cost_bytes.saturating_sub(if is_sequel { 0 } else { RUN_END_BYTES }));
     }
 
@@ -271,15 +272,20 @@ impl Stage {
     }
 
     fn store<'a>(&mut self, run: impl IntoIterator<Item = &'a Bytes>) -> Result<Extent> {
-        let mut writer = self.allowance.store().writer(Purpose::Save);
+        let mut writer = self.allowance.store().writer(Purpose::Granted);
         run.into_iter().try_for_each(|data| writer.write(data))?;
         let piece = Saved { fresh: Vec::new(), ..writer.finish()? };
         let size = piece.content.size;
-        Ok(Extent::Stored(Arc::new(piece), 0..size, size.min(SEAM_BYTES)))
+        Ok(Extent::Stored {
+            piece: Arc::new(piece),
+            range: 0..size,
+            seam_bytes: size.min(SEAM_BYTES),
+            is_shared: false,
+        })
     }
 
     /// Stores the file that this stage makes of `base`, followed by the bytes of `base` from `tail` on.
-    pub fn build(&self, base: Content, tail: u64) -> Result<Saved> {
+    pub fn build(&self, base: Content, tail: u64, purpose: Purpose) -> Result<Saved> {
         let origin = self.origin(base.size);
         let mut patches = Vec::new();
         for piece in self.pieces(base.size, 0..u64::MAX) {
@@ -290,7 +296,9 @@ impl Stage {
                     for (at, extent) in self.extents.within(range.start - origin..range.end - origin) {
                         let at = at.start + origin..at.end + origin;
                         patches.push(match extent {
-                            Extent::Stored(piece, from, _) => Patch::Copied(at, piece.content, from.start),
+                            Extent::Stored { piece, range: from, .. } => {
+                                Patch::Copied(at, piece.content, from.start)
+                            }
                             _ => Patch::Written(at),
                         });
                     }
@@ -302,7 +310,7 @@ impl Stage {
         patches.extend((end < size).then_some(Patch::Copied(end..size, base, tail)));
         let read =
             |offset, buffer: &mut [u8]| self.read(base.size, offset, buffer).map_err(std::io::Error::other);
-        self.allowance.store().edit_for(self.purpose, base, size, &patches, read)
+        self.allowance.store().edit_for(purpose, base, size, &patches, read)
     }
 
     /// Whether the result is the same on any base.
@@ -355,7 +363,7 @@ impl Stage {
             let part = &mut buffer[(range.start - offset) as usize..(range.end - offset) as usize];
             match extent {
                 Extent::Memory(data) => part.copy_from_slice(&data),
-                Extent::Stored(piece, from, _) => {
+                Extent::Stored { piece, range: from, .. } => {
                     self.allowance.store().read_at(piece.content, from.start, part)?;
                 }
                 Extent::Zeros(_) => part.fill(0),

@@ -18,8 +18,8 @@ const WRITE_OVERHEAD_BYTES: usize = 128;
 #[derive(Clone)]
 pub(crate) struct StagingSpace(Arc<Shared>);
 
-/// Sends a piece and its new chunks to the other nodes, and returns when that is done or hopeless.
-type SendAhead = Box<dyn Fn(&Saved, Vec<Blob>) + Send + Sync>;
+/// Sends a piece and its new chunks to the other nodes, and returns whether a majority has it.
+type SendAhead = Box<dyn Fn(&Saved, Vec<Blob>) -> bool + Send + Sync>;
 
 struct Shared {
     store: Store,
@@ -37,21 +37,17 @@ impl StagingSpace {
     pub(super) fn with_limits(store: Store, node_bytes: usize, file_bytes: usize) -> Self {
         Self(Arc::new(Shared {
             store,
-            send_ahead: Box::new(|_, _| ()),
+            send_ahead: Box::new(|_, _| true),
             file_bytes,
             free_bytes: node_bytes.into(),
         }))
     }
 
-    /// What all stages have in memory.
-    pub fn taken_bytes(&self) -> u64 {
-        (NODE_BYTES - self.0.free_bytes.load(Ordering::Relaxed)) as u64
-    }
-
-    pub(super) fn store_piece(&self, chunks: &Chunks) -> Result<Saved> {
+    /// Also returns whether a majority of the site has it.
+    pub(super) fn store_piece(&self, chunks: &Chunks) -> Result<(Saved, bool)> {
         let (saved, fresh) = self.0.store.save_chunks(chunks)?;
-        (self.0.send_ahead)(&saved, fresh);
-        Ok(Saved { fresh: Vec::new(), ..saved })
+        let is_shared = (self.0.send_ahead)(&saved, fresh);
+        Ok((Saved { fresh: Vec::new(), ..saved }, is_shared))
     }
 
     pub(super) fn allowance(&self) -> Allowance {

@@ -31,6 +31,8 @@ pub(super) struct Stream {
 pub(super) struct Stored {
     pub offset: u64,
     pub saved: Saved,
+    /// A majority of the site has it too.
+    pub is_shared: bool,
     /// It begins at a cut that the piece before it made.
     pub is_sequel: bool,
     /// What its writes were charged.
@@ -66,7 +68,8 @@ impl Stream {
                 earlier.map_or(Some((Cutter::default(), from)), |turn| turn.blocking_recv().ok())?;
             let chunks = cutter.cut(parts);
             let _ = hand_on.send((cutter, offset + chunks.size()));
-            Some(Stored { offset, saved: space.store_piece(&chunks).ok()?, is_sequel, cost_bytes })
+            let (saved, is_shared) = space.store_piece(&chunks).ok()?;
+            Some(Stored { offset, saved, is_shared, is_sequel, cost_bytes })
         };
         self.pieces.extend(thread::Builder::new().name("stage".into()).spawn(work).ok());
     }

@@ -77,7 +77,8 @@ fn a_stage_has_the_effect_of_its_edits_on_any_base() {
         }
         let stage = stage.unwrap();
         for (base, file) in bases.iter().zip(&files) {
-            let built = stage.build(store.save(base).unwrap().content, base.len() as u64).unwrap();
+            let built =
+                stage.build(store.save(base).unwrap().content, base.len() as u64, Purpose::Save).unwrap();
             assert_eq!(built.content, store.save(file).unwrap().content, "seed {seed}");
         }
         spilled += usize::from(stage.extents.seam_bytes() > 0);
@@ -139,11 +140,11 @@ fn long_runs_are_stored_as_they_come_and_make_the_same_file() {
             stage.apply(&edit).unwrap();
             apply_plainly(&mut file, &edit);
         }
-        assert!(stage.extents.within(0..u64::MAX).any(|(_, extent)| matches!(extent, Extent::Stored(..))));
+        assert!(stage.extents.within(0..u64::MAX).any(|(_, extent)| matches!(extent, Extent::Stored { .. })));
         assert!(read(&stage, b"", 0..u64::MAX) == file, "seed {seed}");
         stage.settle();
         assert_eq!(
-            stage.build(Content::EMPTY, 0).unwrap().content,
+            stage.build(Content::EMPTY, 0, Purpose::Save).unwrap().content,
             store.save(&file).unwrap().content,
             "seed {seed}"
         );
@@ -161,7 +162,7 @@ fn a_file_that_is_written_from_start_to_end_is_stored_only_once() {
     stage.apply(&Edit::Truncate(0)).unwrap();
     bytes.chunks(MIB / 8).for_each(|part| stage.apply(&Edit::Append(part.to_vec().into())).unwrap());
     stage.settle();
-    let built = stage.build(Content::EMPTY, 0).unwrap();
+    let built = stage.build(Content::EMPTY, 0, Purpose::Save).unwrap();
     assert!(store.written_bytes() < 40 * MIB as u64 + 200_000, "{} bytes", store.written_bytes());
     assert_eq!(built.content, store.save(&bytes).unwrap().content);
 }

@@ -1,0 +1,43 @@
+//! Disk space that is set aside for writes which have been accepted, and are not stored yet.
+//!
+//! **Nothing else can take it, not even another program.** It is kept in empty files with blocks allocated, and each becomes
+//! a pack once the disk has no other room. A disk that is [far from full](FAR_FROM_FULL_BYTES) only counts it.
+
+use hawser_reserve::{FAR_FROM_FULL_BYTES, PIECE_BYTES};
+
+use crate::cut::MAX_CHUNK_BYTES;
+use crate::{Result, Store};
+
+/// What surely fits in a piece. A chunk is never split between two.
+const USABLE_BYTES: u64 = PIECE_BYTES - MAX_CHUNK_BYTES as u64;
+
+impl Store {
+    /// Keeps room for `bytes` of [granted](crate::Purpose::Granted) writes, and frees the rest. It takes only what saves could.
+    /// Returns how much there is, which may be more or less.
+    pub fn set_aside(&self, bytes: u64) -> Result<u64> {
+        let pieces = &self.0.granted;
+        let is_far_from_full = self.space()?.free_bytes + pieces.bytes() >= FAR_FROM_FULL_BYTES + bytes;
+        let wanted = if is_far_from_full { 0 } else { bytes.div_ceil(USABLE_BYTES) * PIECE_BYTES };
+        while pieces.bytes() > wanted {
+            pieces.remove()?;
+        }
+        while pieces.bytes() < wanted && self.space()?.free_bytes > PIECE_BYTES {
+            if !pieces.lay() {
+                // Not every file system can allocate ahead.
+                return Ok(self.bytes_set_aside() + self.space()?.free_bytes);
+            }
+        }
+        Ok(if is_far_from_full { bytes } else { self.bytes_set_aside() })
+    }
+
+    /// What granted writes can store without a free block on the disk.
+    pub fn bytes_set_aside(&self) -> u64 {
+        let begun = self.0.packs.allocated_ahead().saturating_sub(MAX_CHUNK_BYTES as u64);
+        self.0.granted.bytes() / PIECE_BYTES * USABLE_BYTES + begun
+    }
+
+    /// The free space that it takes to set `bytes` more aside.
+    pub fn cost_of_setting_aside(bytes: u64) -> u64 {
+        bytes.div_ceil(USABLE_BYTES) * PIECE_BYTES + 1
+    }
+}
