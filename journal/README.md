@@ -151,6 +151,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Shaping links in user space](lab-shaping.md)
 - [What the lab's links lacked](lab-links.md)
 - [A fresh machine](fresh-machine.md)
+- [Room is granted at the write](grants.md)
 - [Where the tests' time went](test-time.md)
 - [What new testers found](testers.md)
 - [Reading the architecture as a newcomer](reading-the-architecture.md)

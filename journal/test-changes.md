@@ -594,3 +594,18 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 | f5231b95 | `pause-drops-unsynced-commits` | As strict | The same five ways by default. `WAYS` only lets a new script play a sixth. Nothing else exports it, though a value in the caller's environment would narrow the test |
 
 `open-log-lost-on-clean-stop` now signals its logger only if that still runs. Its workload and check are unchanged. **No verdict.**
+
+## Room is granted at the write
+
+Each **awaits a verdict**. All needed a save that is refused after its writes were accepted, which [no longer happens](grants.md).
+
+| Test | Demanded | Demands now |
+|---|---|---|
+| `full-lone-node-refuses-a-logs-rotation` | A refused `sync` of the log shows that the disk is full | A refused save of another file shows it. The verdict is the same |
+| `dated-name-is-replaced-by-unsaved-file`, `unsaved-file-takes-young-files-name`, `refused-temporary-takes-vacated-name` | The rename is refused | Rename and close succeed, the name has all the bytes, and the disk is still full |
+| `slow-transaction-is-refused-on-full-site` | One commit is kept in memory, and the second refused | Both are refused as "disk is full", and the database is sound without them |
+| `stop-loses-commits-that-wait-for-room` | The commit is confirmed, and survives | The database has exactly the commits that were confirmed. A refusal must be for room. Which happens depends on whether the node has heard of the full disks |
+| `spool-files-fill-the-disk` | A third user's save pushes the spool out, against P32. It was a known failure | That save gets `ENOSPC`, and works after `retention --release` |
+| `an_open_after_a_refused_close_finds_the_last_saved_version`, `a_close_that_was_refused_is_not_saved_by_the_release` | The write succeeds, and the close fails | Both fail. The second writes up to 4 MiB, and not 1, to outrun the grant. The verdicts are the same |
+| `a_handle_that_read_a_refused_save_cannot_patch_what_is_there_instead` | All 4 MiB are accepted, read, and refused at the sync | The first MiB is written before the disks fill, and read. The rest and the sync are refused. The verdict is the same |
+| `commits_that_a_full_site_cannot_save_yet_are_kept_and_no_node_reads_without_them`, now `commits_that_a_full_site_could_not_save_are_refused_and_every_node_agrees` | The commit is kept in memory, and locks other nodes out | It is refused. After a kill of its node, every node and site has just the confirmed commit |

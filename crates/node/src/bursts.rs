@@ -46,6 +46,7 @@ impl Node {
                 let (rows, began) = (self.site.view(), std::time::Instant::now());
                 let bursts = runs.bursts(&rows.tree(), now_s);
                 judging = began.elapsed();
+                self.site.protect_from(bursts.iter().map(|burst| burst.by).collect());
                 let known = std::mem::replace(&mut *self.bursts.lock(), bursts.clone());
                 for burst in bursts.iter().filter(|burst| known.iter().all(|it| it.by != burst.by)) {
                     tracing::warn!("{}", alarm(&Caller::ANYBODY, &rows.tree(), burst).message);

@@ -4,7 +4,7 @@
 # Needs: a full disk
 # Story: A job writes report.csv, and gives it the day's name, report-20270109.csv, before it closes it. The disk is full, so the bytes cannot be saved.
 #   The rename succeeds all the same, and the morning's report is replaced by an empty file. So it is if the job appends, or if it removes the old report first.
-#   In the control the name has no date, and the rename is refused.
+#   The writes were accepted, so the renames and closes must succeed, with all the bytes. In the control the name has no date.
 # Cause: crates/fs/src/names/staged.rs, `needs_all_bytes` takes it for a log that is whole without its last lines, though it has no saved byte.
 # shellcheck source=tests/defects/lib.sh
 . "$(dirname "$0")/../lib.sh"
@@ -20,9 +20,11 @@ survey = os.open('$B/survey.csv', os.O_WRONLY | os.O_CREAT | os.O_TRUNC); os.wri
 fill() { rm -f "$DISK/filler"; fallocate -l $(($(df --output=avail -k "$DISK" | tail -n 1) - 3000))K "$DISK/filler"; }
 must within 20 fill
 must does job "os.unlink('$B/survey-$day.csv')"
-renamed=() wrong=
-for name in report survey; do does job "os.rename('$B/$name.csv', '$B/$name-$day.csv')" && renamed+=("$name"); done
-for name in report survey; do ! does job "os.close($name)" || untried "the disk was not full"; done
-for name in "${renamed[@]}"; do wrong+=" $name-$day.csv has $(wc -c <"$B/$name-$day.csv") of 3500000 bytes;"; done
-[ -z "$wrong" ] || shows "the rename succeeded, and$wrong"
+for name in report survey; do does job "os.rename('$B/$name.csv', '$B/$name-$day.csv')" || shows "the $name's rename was refused"; done
+for name in report survey; do does job "os.close($name)" || shows "the $name's close was refused"; done
+for name in report survey; do
+    size=$(wc -c <"$B/$name-$day.csv")
+    [ "$size" = 3500000 ] || shows "the rename succeeded, and $name-$day.csv has $size of 3500000 bytes"
+done
+! save "$B/probe" probe 2>/dev/null || untried "the disk was not full"
 holds

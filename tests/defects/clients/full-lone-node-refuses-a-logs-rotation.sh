@@ -3,7 +3,7 @@
 # Promise: P6 (on a full disk "reads, renames and deletes still work")
 # Needs: a full disk
 # Story: Like full-disk-refuses-a-logs-rotation, on a site of one node. The log is rotated to a name that has just been vacated, and then to one
-#   that is taken. A refused `sync` before and after shows that its lines could not be saved. In the control the logger has synced.
+#   that is taken. A refused save before and after shows that the disk is full. In the control the logger has synced.
 # Cause: crates/fs/src/names/staged.rs, `needs_all_bytes`.
 # shellcheck source=tests/defects/lib.sh
 . "$(dirname "$0")/../lib.sh"
@@ -16,10 +16,10 @@ must does logger "log = os.open('$B/log', os.O_WRONLY | os.O_APPEND); lines = os
 ! control || must does logger "os.fsync(log)"
 fill() { rm -f "$DISK/filler"; fallocate -l $(($(df --output=avail -k "$DISK" | tail -n 1) - 3000))K "$DISK/filler"; }
 must within 20 fill
-is_full() { control || ! sync "$1"; }
-must is_full "$B/log"
+is_full() { control || ! save "$B/probe" probe; }
+must is_full
 does logger "os.rename('$B/log.1', '$B/log.2'); os.rename('$B/log', '$B/log.1'); os.rename('$B/log.1', '$B/log.1.1')" || shows "a rename was refused"
-must is_full "$B/log.1.1"
+must is_full
 rm "$DISK/filler"
 must within 60 does logger "os.fsync(log)"
 does logger "assert open('$B/log.1.1', 'rb').read() == b'log\n' + lines" || shows "the lines have not followed the log"

@@ -4,7 +4,7 @@
 # Needs: a full disk
 # Story: A program writes a temporary file's header and closes it, then opens it again and writes the body. The disk fills. It removes the drawing and
 #   renames the temporary file to that name, which succeeds though the body cannot be saved. The drawing is then the header alone.
-#   In the control it writes both parts through one open, and the rename is refused.
+#   The writes were accepted, so the rename and the close must succeed, with all the bytes. In the control it writes both parts through one open.
 # Cause: crates/fs/src/names/staged.rs, `bring_bytes_along`: any file with a saved part passes for a log that is being rotated.
 # shellcheck source=tests/defects/lib.sh
 . "$(dirname "$0")/../lib.sh"
@@ -25,9 +25,8 @@ must within 20 fill
 must does editor "os.unlink('$B/hull')
 try: os.rename('$B/next', '$B/hull'); refusal = None
 except OSError as error: refusal = error.errno"
-does editor "assert refusal" || {
-    does editor "os.close(file)" && [ "$(wc -c <"$B/hull")" = 20000006 ] && untried "the disk was not full"
-    shows "the rename succeeded, and the drawing has $(wc -c <"$B/hull") of 20000006 bytes"
-}
-does editor "import errno; assert refusal == errno.ENOSPC, refusal" || shows "the rename is refused, but not for lack of room"
-holds "the rename is refused"
+does editor "assert not refusal, refusal" || shows "the rename is refused"
+does editor "os.close(file)" || shows "the close is refused"
+[ "$(wc -c <"$B/hull")" = 20000006 ] || shows "the rename succeeded, and the drawing has $(wc -c <"$B/hull") of 20000006 bytes"
+! save "$B/probe" probe 2>/dev/null || untried "the disk was not full"
+holds

@@ -2,7 +2,7 @@
 # Harm: whether a commit is refused depends on how long it takes
 # Needs: a full disk
 # Story: Two of a site's three disks are full. A transaction in WAL mode is open for over 2 s, so the node tries to save its log.
-#   Its commit must be kept until there is room, as a quick one is, and only the next one refused. In the control it is quick.
+#   It is larger than the node's grant, so it must be refused, as a quick one is, and nothing of it may show. In the control it is quick.
 # Cause: crates/fs/src/open/writing.rs refuses writes to a log whose save was refused, though no commit is waiting in it.
 # shellcheck source=tests/defects/lib.sh
 . "$(dirname "$0")/../lib.sh"
@@ -15,12 +15,12 @@ program writer
 must does writer "import sqlite3; db = sqlite3.connect('$(mnt bergen-1)/parts', timeout=60)"
 must does writer "db.executescript('pragma synchronous = normal; pragma cache_size = 10; insert into t values (1)')"
 for node in bergen-2 bergen-3; do cat /dev/zero >"$(data $node)/../filler" 2>/dev/null; done
-must does writer "$insert"
-control || must within 120 grep -q "latest commits wait for other sites" "$(log bergen-1)"
-said=$(does writer "db.commit()") || shows "the first commit was refused: $said"
-! does writer "$insert; db.commit()" || shows "a second commit was taken, though the first is not saved"
+control && pause=0 || pause=3
+for try in first second; do
+    said=$(does writer "import time; $insert; time.sleep($pause); db.commit()") && shows "the $try commit was taken, though it cannot be saved"
+    [[ $said == *"disk is full"* ]] || shows "the $try commit was refused, but not for lack of room: $said"
+done
 must does writer "db.close()"
 for node in bergen-2 bergen-3; do must rm "$(data $node)/../filler"; done
-has_both() { [ "$(count bergen-1)" = "ok 2" ]; }
-has_both || shows "the writer's node reads: $(count bergen-1)"
+[ "$(count bergen-1)" = "ok 1" ] || shows "the writer's node reads: $(count bergen-1)"
 holds

@@ -19,7 +19,7 @@ use crate::{Caller, Errno, FileSystem, Result, ToSave};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
-/// A node that has failed to save for this long, and does not count as down, has been refused.
+/// A node that has failed to save for this long, and does not count as down, is waiting for room.
 const SILENCE_SHOWS_WITHIN: Duration = Duration::from_secs(4);
 
 /// How an open file has lost its name. Each field is one of its numbers, since a save may bring it back under a greater one.
@@ -129,16 +129,11 @@ impl FileSystem {
         Ok(())
     }
 
-    /// The same, for another node that is about to rename the file. If they are refused, a hold tells the site that it lacks them.
+    /// The same, for another node that is about to rename the file. If that fails, the file is held.
     pub(crate) async fn save_staged(&self, ino: Ino) -> Result<()> {
         let Err(error) = self.save_written(ino).await else { return Ok(()) };
         for (_, file) in self.open_as(ino) {
-            let (turn, mut state) = (file.turn.lock().await, file.state.lock().await);
-            if state.holders.is_empty() && state.database.is_none() {
-                state.holders = state.unsaved.iter().flat_map(|it| it.writers.keys().copied()).collect();
-                drop(state);
-                self.show_instead(&file, &turn, None, false).await?;
-            }
+            self.hold_for_unsaved(&file, &file.turn.lock().await).await?;
         }
         Err(error)
     }

@@ -33,6 +33,9 @@ const WORTH_SAVING_BYTES: u64 = 64 << 10;
 /// disk, which would otherwise seem to be filling, and give up history.
 const SCATTERED_PART: u64 = 32;
 
+/// With no more than this around its runs, a stage does not count as scattered.
+const FEW_RUNS_BYTES: u64 = 1 << 20;
+
 /// How many callers are saving all files for the last time.
 #[derive(Default)]
 pub(crate) struct LastSaves(AtomicUsize);
@@ -97,7 +100,7 @@ impl FileSystem {
                 return Err(BytesError::Full.errno());
             }
         }
-        if scattered > 1 << 20 && scattered > self.space()?.total_bytes / SCATTERED_PART {
+        if scattered > FEW_RUNS_BYTES && scattered > self.space()?.total_bytes / SCATTERED_PART {
             self.save(file, turn, Occasion::Unasked).await?;
             lacking = lacks().await;
         }
@@ -117,7 +120,8 @@ impl FileSystem {
         // Nothing of a rewrite is saved before it has to be, so that it leaves nothing behind if it is refused.
         let stage = Arc::get_mut(&mut unsaved.stage).expect("no save is in progress");
         stage.settle();
-        let (pieces, is_scattered) = (stage.unshared_pieces(), stage.room_around_runs(base_size) > 1 << 20);
+        let (pieces, is_scattered) =
+            (stage.unshared_pieces(), stage.room_around_runs(base_size) > FEW_RUNS_BYTES);
         drop(state);
         if is_scattered {
             return self.save(&handle.file, turn, Occasion::Unasked).await;
@@ -165,6 +169,17 @@ impl FileSystem {
             self.0.site.take_room(lacking, OnFullDisk::GoesOn, reclaim).await.map_err(Cause::errno)?;
         file.state.lock().await.add_room(Some(grant));
         Ok(())
+    }
+
+    /// Tells the site that the file has writes which cannot be saved yet, so that no other node renames it over a whole one.
+    pub(crate) async fn hold_for_unsaved(&self, file: &OpenFile, turn: &Turn<'_>) -> Result<()> {
+        let mut state = file.state.lock().await;
+        if !state.holders.is_empty() || state.database.is_some() {
+            return Ok(());
+        }
+        state.holders = state.unsaved.iter().flat_map(|it| it.writers.keys().copied()).collect();
+        drop(state);
+        self.show_instead(file, turn, None, false).await
     }
 
     /// Waits until the file is not overdrawn.

@@ -101,6 +101,7 @@ impl FileSystem {
             }
             if !std::mem::replace(&mut has_waited, true) {
                 tracing::warn!(ino = file.ino.0, "a save is waiting for room on the disks");
+                self.hold_for_unsaved(file, turn).await?;
             }
             tokio::time::sleep(LOOK_AGAIN_AFTER).await;
             self.discard_unlocked_writes(file, turn).await;

@@ -10,8 +10,8 @@ use std::time::{Duration, SystemTime};
 
 use hawser_model::Time;
 use hawser_replica::Frontier;
-use hawser_tree::Past;
 use hawser_tree::storage::{Rows, Table, Txn, load};
+use hawser_tree::{Past, Stamp};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -53,14 +53,17 @@ pub(super) struct Guarantee {
     /// What may be over a day old, whatever this node's clock says.
     #[serde(skip)]
     aged: Frontier,
+    /// Whose bursts of destruction have raised the alarm, and when each began.
+    #[serde(skip)]
+    bursts: Vec<Stamp>,
 }
 
 impl Guarantee {
     /// `expired` and `aged` are what a [`Diary`] knows to be so.
-    fn new(view: &View, expired: &Frontier, aged: Frontier) -> Self {
+    fn new(view: &View, expired: &Frontier, aged: Frontier, bursts: Vec<Stamp>) -> Self {
         let (now, period) = (Time::from(SystemTime::now()), period(view));
         let expired = view.log().frontier_before(period, now).join(expired);
-        Self { now_seconds: now.parts().0, period, expired, released: released(view), aged }
+        Self { now_seconds: now.parts().0, period, expired, released: released(view), aged, bursts }
     }
 
     pub fn protection(&self, past: &Past) -> Protection {
@@ -76,9 +79,15 @@ impl Guarantee {
             && ended.seconds.abs_diff(saved.seconds) < DAY_SECONDS;
         // Root may be deleting what ransomware has left, so the versions before that keep their protection.
         let is_deleted_by_root = past.deleter == Some(ROOT);
+        // What a burst has written itself stays its user's to give up.
+        let is_destroyed = self.bursts.iter().any(|began| {
+            (began.site, began.uid) == (ended.site, ended.uid)
+                && saved.seconds < began.seconds
+                && began.seconds <= ended.seconds
+        });
         if has_expired || is_released || is_deleted_by_root && ended.uid == ROOT {
             Protection::None
-        } else if !is_new || ended.uid != saved.uid {
+        } else if !is_new || ended.uid != saved.uid || is_destroyed {
             Protection::Full
         } else if is_deleted_by_root {
             Protection::None
@@ -155,9 +164,15 @@ impl Site {
             diary.update(&view);
             let (expired, aged) = (diary.expired.clone(), diary.aged.clone());
             drop(diary);
-            Guarantee::new(&view, &expired, aged)
+            let bursts = site.0.keeper.room.bursts.lock().clone();
+            Guarantee::new(&view, &expired, aged, bursts)
         })
         .await
+    }
+
+    /// Keeps what those bursts of destruction have replaced or deleted, even their own users' new versions.
+    pub fn protect_from(&self, bursts: Vec<Stamp>) {
+        *self.0.keeper.room.bursts.lock() = bursts;
     }
 
     /// Lets this site's disks give up, as they need room, the versions that have been replaced or deleted so far: those
@@ -171,7 +186,6 @@ impl Site {
 #[cfg(test)]
 pub(super) mod tests {
     use hawser_model::{Content, Lamport, SiteId};
-    use hawser_tree::Stamp;
 
     use super::*;
 
@@ -210,6 +224,17 @@ pub(super) mod tests {
         assert_eq!(protection((ALICE, 2), (ROOT, 1)), Protection::Full);
         assert_eq!(protection((ROOT, 23), (ROOT, 1)), Protection::Own(ROOT));
         assert_eq!(protection((ROOT, 25), (ROOT, 1)), Protection::Full);
+    }
+
+    #[test]
+    fn a_burst_of_destruction_gives_up_only_what_it_wrote_itself() {
+        let began = Stamp { site: SITE, uid: CAROL, seconds: -3600 * 3 };
+        let protection = |uid, saved, ended| {
+            Guarantee { bursts: vec![began], ..guarantee(0) }.protection(&past((uid, saved), (uid, ended)))
+        };
+        assert_eq!(protection(CAROL, 5, 2), Protection::Full);
+        assert_eq!([protection(CAROL, 2, 1), protection(CAROL, 5, 4)], [Protection::Own(CAROL); 2]);
+        assert_eq!(protection(ALICE, 5, 2), Protection::Own(ALICE));
     }
 
     #[test]

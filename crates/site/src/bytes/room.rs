@@ -15,7 +15,7 @@ use hawser_content::{BucketAccess, BucketState, Effort, Space, Store, Waste};
 use hawser_model::{Content, ObjectId, codec};
 use hawser_net::{NodeAddr, Service};
 use hawser_replica::{Command, is_started};
-use hawser_tree::Need;
+use hawser_tree::{Need, Stamp};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -63,6 +63,8 @@ pub(super) struct Room {
     /// From the last sweep, while the disk is tight.
     pub usage: Mutex<Option<Usage>>,
     pub diary: Mutex<Diary>,
+    /// See [`Site::protect_from`].
+    pub bursts: Mutex<Vec<Stamp>>,
     /// What other sites' entries have taken since the disk last had room for them.
     overdraft_bytes: AtomicU64,
 }

@@ -363,7 +363,7 @@ fn connections_that_come_and_go_on_a_full_disk_find_every_commit_in_the_log() {
 }
 
 #[test]
-fn commits_that_a_full_site_cannot_save_yet_are_kept_and_no_node_reads_without_them() {
+fn commits_that_a_full_site_could_not_save_are_refused_and_every_node_agrees() {
     if !privileged() {
         return;
     }
@@ -380,30 +380,24 @@ fn commits_that_a_full_site_cannot_save_yet_are_kept_and_no_node_reads_without_t
         commit(&mut writer);
         writer
     });
-    // The node saves a log some seconds after its oldest commit, and takes no more if that is refused.
     lab.wait("vessel", &[], PATIENCE).unwrap();
-    // This node has room, so it takes the writes, and learns only at a save that no majority will.
+    // This node has room, but each transaction is larger than what its neighbours had set aside.
     full.iter().for_each(|node| fill_from_outside(&lab, node));
     let large = "insert into t select randomblob(30000) from t limit 40";
     for (writer, (mode, _)) in writers.iter_mut().zip(modes) {
-        assert_eq!(attempt(writer, large), "[]", "{mode}");
-        if mode == "wal" {
-            writer.run("try: os.fsync(os.open('wal-wal', os.O_RDONLY))\nexcept OSError: pass");
-            assert_eq!(attempt(writer, large), "refused");
-        }
+        let commit =
+            format!("try: db.execute('{large}'); db.commit()\nexcept sqlite3.Error: print('refused')");
+        assert_eq!(writer.run(&commit), "refused", "{mode}");
         writer.run("db.close()");
-        assert_eq!(commits(&lab, "shore-1", mode), 2, "{mode}");
     }
-    let mut neighbour = Program::start(lab.mount("shore-2"));
-    for (mode, _) in modes {
-        neighbour.run(&format!("db = sqlite3.connect('{mode}', timeout=0.2)"));
-        assert_eq!(attempt(&mut neighbour, COUNT), "refused", "{mode}");
-    }
-    drop(neighbour);
+    lab.kill("shore-1").unwrap();
     full.iter().for_each(|node| make_room(&lab.disk_dir(node).join("filler")));
-    assert_eq!(modes.map(|(mode, _)| commits(&lab, "shore-2", mode)), [2, 2]);
+    lab.start("shore-1").unwrap();
+    for node in ["shore-1", "shore-2"] {
+        assert_eq!(modes.map(|(mode, _)| commits(&lab, node, mode)), [1, 1]);
+    }
     converge(&lab);
-    assert_eq!(modes.map(|(mode, _)| commits(&lab, "vessel", mode)), [2, 2]);
+    assert_eq!(modes.map(|(mode, _)| commits(&lab, "vessel", mode)), [1, 1]);
     assert!(lab.conflicts("shore").unwrap().is_empty());
 }
 

@@ -420,12 +420,14 @@ fn a_handle_that_read_a_refused_save_cannot_patch_what_is_there_instead() {
     let path = lab.mount("skarv-1").join("plan");
     save(&path, b"old old").unwrap();
     hawser_e2e::with_own_descriptors(|| {
+        let (mut refused, new) = (File::create(&path).unwrap(), numbered(0));
+        refused.write_all(&new[..MIB]).unwrap();
         ["skarv-2", "skarv-3"].iter().for_each(|node| fill_from_outside(&lab, node));
-        let mut refused = File::create(&path).unwrap();
-        refused.write_all(&numbered(0)).unwrap();
+        assert_full(refused.write_all(&new[MIB..]));
         assert_full(refused.sync_all());
         let patcher = File::options().read(true).write(true).open(&path).unwrap();
-        assert!(fs::read(&path).unwrap() == numbered(0));
+        let seen = fs::read(&path).unwrap();
+        assert!(seen.len() >= MIB && new.starts_with(&seen));
         drop(refused);
         eventually("the refused writes to go", || fs::read(&path).unwrap() == b"old old");
         ["skarv-2", "skarv-3"].iter().for_each(|node| make_room(&lab.disk_dir(node).join("filler")));
@@ -447,7 +449,7 @@ fn an_open_after_a_refused_close_finds_the_last_saved_version() {
     in_time("the refusals", move || {
         for number in 0..3 {
             let mut refused = File::create(&path).unwrap();
-            refused.write_all(&numbered(number)).unwrap();
+            assert_full(refused.write_all(&numbered(number)));
             assert_full(nix::unistd::close(refused).map_err(io::Error::from));
             let found = fs::read(&path).unwrap();
             assert!(found == b"old", "{} bytes, from {:?}", found.len(), found.get(..8));
@@ -693,9 +695,79 @@ fn a_close_that_was_refused_is_not_saved_by_the_release() {
     // A descriptor that is on its way through a socket keeps the release back, and is never closed.
     program
         .run("import socket; ends = socket.socketpair(); file = os.open('plan', os.O_WRONLY | os.O_TRUNC)");
-    program.run("os.write(file, os.urandom(1 << 20)); socket.send_fds(ends[0], [b'x'], [file])");
+    let write = "try: [os.write(file, os.urandom(1 << 20)) for _ in range(4)]\nexcept OSError as error: print(error.errno)";
+    assert_eq!(program.run(write), "28");
+    program.run("socket.send_fds(ends[0], [b'x'], [file])");
     assert_eq!(program.run("try: os.close(file)\nexcept OSError as error: print(error.errno)"), "28");
     ["skarv-2", "skarv-3"].iter().for_each(|node| make_room(&lab.disk_dir(node).join("filler")));
     program.run("[end.close() for end in ends]");
     eventually("the refused writes to go", || fs::read(mount.join("plan")).unwrap() == b"old");
+}
+
+#[test]
+fn accepted_writes_are_saved_beside_programs_that_never_stop_filling_every_disk() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("skarv").nodes(3)]));
+    let mount = lab.mount("skarv-1");
+    save(&mount.join("0"), &noise(1000, FILE_MIB * MIB)).unwrap();
+    hawser_e2e::with_own_descriptors(|| {
+        // One is written over in place, and the others are new.
+        let open = |number: usize| {
+            let path = mount.join(number.to_string());
+            let mut file = File::options().write(true).create(true).truncate(false).open(path).unwrap();
+            file.write_all(&numbered(number)).map(|()| file).unwrap()
+        };
+        let files = [0, 1, 2].map(open);
+        let close_all = || files.into_iter().for_each(|file| nix::unistd::close(file).unwrap());
+        while_filling(&lab, "skarv-1", || {
+            while_filling(&lab, "skarv-2", || {
+                while_filling(&lab, "skarv-3", || {
+                    close_all();
+                    assert_intact(&lab.mount("skarv-2"), 0..3);
+                })
+            })
+        });
+    });
+    assert_eq!(lab.crashed(), Vec::<String>::new());
+}
+
+#[test]
+fn the_room_that_was_set_aside_for_a_dead_node_comes_back() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("skarv").nodes(3)]));
+    let (mount, mut program) = (lab.mount("skarv-1"), Program::start(lab.mount("skarv-3")));
+    let set_aside_mib =
+        || 2 * fs::read_dir(lab.data_dir("skarv-1").join("content/ballast/granted")).unwrap().count();
+    save(&mount.join("plan"), b"hull").unwrap();
+    // Each is too short to be stored ahead of its save.
+    program.run("files = [os.open(str(number), os.O_WRONLY | os.O_CREAT) for number in range(10)]");
+    program.run("for file in files: os.write(file, os.urandom(3 << 20))");
+    eventually("the grant", || set_aside_mib() >= 30);
+    lab.kill("skarv-3").unwrap();
+    eventually("the grant to lapse", || set_aside_mib() <= 4);
+    assert!(fill(&mount, 100) - 100 >= USABLE_MIB / FILE_MIB);
+}
+
+#[test]
+fn pages_beyond_a_mappings_grant_are_kept_until_there_is_room() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([small("bergen")]));
+    let (mount, path) = (lab.mount("bergen"), lab.mount("bergen").join("table"));
+    save(&path, &vec![b'0'; 24 * MIB]).unwrap();
+    let mut program = Program::start(&mount);
+    program.run("file = open('table', 'r+b'); memory = mmap.mmap(file.fileno(), 0)");
+    fill_from_outside(&lab, "bergen-1");
+    program.run("memory[:] = b'1' * len(memory)");
+    assert_eq!(program.run("try: memory.flush()\nexcept OSError as error: print(error.errno)"), "28");
+    drop(program);
+    make_room(&lab.disk_dir("bergen").join("filler"));
+    eventually("the save", || File::open(&path).unwrap().sync_all().is_ok());
+    lab.restart("bergen").unwrap();
+    assert!(fs::read(&path).unwrap() == vec![b'1'; 24 * MIB]);
 }
