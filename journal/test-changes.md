@@ -609,3 +609,8 @@ Each **awaits a verdict**. All needed a save that is refused after its writes we
 | `an_open_after_a_refused_close_finds_the_last_saved_version`, `a_close_that_was_refused_is_not_saved_by_the_release` | The write succeeds, and the close fails | Both fail. The second writes up to 4 MiB, and not 1, to outrun the grant. The verdicts are the same |
 | `a_handle_that_read_a_refused_save_cannot_patch_what_is_there_instead` | All 4 MiB are accepted, read, and refused at the sync | The first MiB is written before the disks fill, and read. The rest and the sync are refused. The verdict is the same |
 | `commits_that_a_full_site_cannot_save_yet_are_kept_and_no_node_reads_without_them`, now `commits_that_a_full_site_could_not_save_are_refused_and_every_node_agrees` | The commit is kept in memory, and locks other nodes out | It is refused. After a kill of its node, every node and site has just the confirmed commit |
+
+## With the proof of bytes
+
+| Test | Change | Verdict |
+| `mirror-takes-lost-file-for-deleted`, `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence` | They need a save that is lost whole, and got it from one bad sector, which was a bug. The pack now loses all from that sector on. Stories and verdicts are unchanged | Awaits a verdict |
