@@ -28,6 +28,9 @@ None of the others was built, and nothing was timed.
 - **A neighbour that is full** says so, and new writes are then refused though some of the grant is left. That is for truncations, holes and the pages of mappings.
 - **Pages beyond the grant** are kept, and the file is overdrawn. Dropping them would be a loss, and an `msync` that waits tells nobody. The unlock waits, so no lock of the node's own is needed.
 
+A wrong guess: a piece that could not be allocated was first taken to mean a file system that cannot allocate ahead, so free bytes were granted. On a disk with no inodes the
+save then waited for ever (`disk-without-inodes-raises-no-alarm`).
+
 ## What it costs
 
 Four small messages a second between each two nodes. A 256th of the disk for each node of the site, and at least one piece of 2 MiB. On a disk of a few hundred megabytes, a long

@@ -83,7 +83,7 @@ impl Reserve {
         self.runway_bytes.store(runway_bytes, Relaxed);
         while self.ballast.bytes() + PIECE_BYTES <= share(space, BALLAST)
             && affords(PIECE_BYTES)
-            && self.ballast.lay()
+            && self.ballast.lay().is_ok()
         {}
         Ok(())
     }

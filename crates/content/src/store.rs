@@ -399,20 +399,7 @@ impl Store {
             return Ok(());
         }
         let bytes = blobs.iter().map(|blob| u64::from(record::length(blob))).sum();
-        let Shared { packs, granted, .. } = &*self.0;
-        let needs_grant =
-            matches!(purpose, Purpose::Granted | Purpose::Last) && self.admit(bytes, Purpose::Save).is_err();
-        let backlog = match needs_grant.then(|| packs.append_to_piece(blobs, granted)).transpose()?.flatten()
-        {
-            Some(backlog) => backlog,
-            None => {
-                self.admit(bytes, purpose)?;
-                packs.append(
-                    blobs,
-                    matches!(purpose, Purpose::Logged | Purpose::Last).then(|| self.ballast()),
-                )?
-            }
-        };
+        let backlog = self.append_for(blobs, bytes, purpose)?;
         self.1.iter().for_each(|flusher| flusher.notice(backlog));
         self.0.written_bytes.fetch_add(bytes, Ordering::Relaxed);
         let mut damaged = self.0.damaged.lock();

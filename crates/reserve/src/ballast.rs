@@ -60,18 +60,16 @@ impl Ballast {
         self.0.as_ref().map_or(0, |pieces| pieces.count.load(Relaxed) * PIECE_BYTES)
     }
 
-    /// Adds a piece, and returns whether it could.
-    pub fn lay(&self) -> bool {
-        let Some(pieces) = &self.0 else { return false };
+    /// Adds a piece.
+    pub fn lay(&self) -> io::Result<()> {
+        let pieces = self.0.as_ref().ok_or(io::ErrorKind::Unsupported)?;
         let _changing = pieces.changing.lock();
         let path = pieces.path(pieces.count.load(Relaxed));
         let made = fs::create_dir_all(&pieces.dir).and_then(|()| File::create(&path));
-        if made.and_then(|piece| allocate(&piece, 0, PIECE_BYTES)).is_err() {
-            fs::remove_file(path).ok();
-            return false;
-        }
+        made.and_then(|piece| allocate(&piece, 0, PIECE_BYTES))
+            .inspect_err(|_| _ = fs::remove_file(&path))?;
         pieces.count.fetch_add(1, Relaxed);
-        true
+        Ok(())
     }
 
     /// Makes a piece the empty file at `path`, and opens it for writing. Truncating it would free its blocks.

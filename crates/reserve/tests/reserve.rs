@@ -44,11 +44,11 @@ impl Drop for SmallDisk {
 fn a_piece_can_be_written_on_a_full_disk_and_a_copy_of_one_does_not_count() {
     let Some(disk) = SmallDisk::mount() else { return };
     let ballast = Ballast::open(&disk.path("ballast")).unwrap();
-    assert!(ballast.lay() && ballast.lay());
+    assert!(ballast.lay().is_ok() && ballast.lay().is_ok());
     fs::write(disk.path("ballast/2"), "").unwrap();
     disk.fill();
     let ballast = Ballast::open(&disk.path("ballast")).unwrap();
-    assert!(!ballast.lay());
+    assert!(ballast.lay().is_err());
     for name in ["first", "second"] {
         let mut file = ballast.hand_over(&disk.path(name)).unwrap();
         disk.fill();
@@ -64,7 +64,7 @@ fn a_journal_uses_its_runway_then_the_ballast_and_is_refused_before_a_write_fail
     for length in [64 << 20, 0] {
         let Some(disk) = SmallDisk::mount() else { return };
         let ballast = Ballast::open(&disk.path("ballast")).unwrap();
-        assert!(ballast.lay());
+        assert!(ballast.lay().is_ok());
         File::create(disk.path("9.jnl")).unwrap();
         let mut journal = File::create(disk.path("10.jnl")).unwrap();
         journal.set_len(length).unwrap();

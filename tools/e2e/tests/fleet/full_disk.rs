@@ -757,7 +757,7 @@ fn pages_beyond_a_mappings_grant_are_kept_until_there_is_room() {
     if !privileged() {
         return;
     }
-    let lab = fleet(Topology::new([small("bergen")]));
+    let lab = fleet(Topology::new([small("bergen"), Site::new("skarv")]));
     let (mount, path) = (lab.mount("bergen"), lab.mount("bergen").join("table"));
     save(&path, &vec![b'0'; 24 * MIB]).unwrap();
     let mut program = Program::start(&mount);
@@ -767,7 +767,8 @@ fn pages_beyond_a_mappings_grant_are_kept_until_there_is_room() {
     assert_eq!(program.run("try: memory.flush()\nexcept OSError as error: print(error.errno)"), "28");
     drop(program);
     make_room(&lab.disk_dir("bergen").join("filler"));
-    eventually("the save", || File::open(&path).unwrap().sync_all().is_ok());
+    let has_pages = |site| fs::read(lab.mount(site).join("table")).is_ok_and(|it| it == vec![b'1'; 24 * MIB]);
+    eventually("the pages at the other site", || has_pages("skarv"));
     lab.restart("bergen").unwrap();
-    assert!(fs::read(&path).unwrap() == vec![b'1'; 24 * MIB]);
+    assert!(has_pages("bergen"));
 }
