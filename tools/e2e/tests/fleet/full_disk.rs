@@ -749,7 +749,9 @@ fn the_room_that_was_set_aside_for_a_dead_node_comes_back() {
     eventually("the grant", || set_aside_mib() >= 30);
     lab.kill("skarv-3").unwrap();
     eventually("the grant to lapse", || set_aside_mib() <= 4);
-    assert!(fill(&mount, 100) - 100 >= USABLE_MIB / FILE_MIB);
+    // Not until one is refused: with a node down, a write waits if the neighbour is the first to be full.
+    (0..USABLE_MIB / FILE_MIB)
+        .for_each(|number| save(&mount.join(format!("model {number}")), &numbered(number)).unwrap());
 }
 
 #[test]
