@@ -38,6 +38,8 @@ impl Level {
     pub const SETS_OF_VALUES: Self = Self(5);
     /// Adds [`crate::Action::OnFork`].
     pub const WORD_ON_FORKS: Self = Self(4);
+    /// Adds the messages by which a site's nodes set room aside for each other's writes.
+    pub const GRANTS: Self = Self(5);
 }
 
 /// What a program, or a whole site, can work with. It is in every greeting, so it never gains a field.

@@ -265,7 +265,11 @@ impl Site {
             };
             match repaired {
                 // The file had that damage before it was changed, and the change should not be refused for it.
-                Err(Trouble::Nowhere | Trouble::Unlikely) if purpose == Purpose::Save => return Ok(pins),
+                Err(Trouble::Nowhere | Trouble::Unlikely)
+                    if matches!(purpose, Purpose::Save | Purpose::Granted) =>
+                {
+                    return Ok(pins);
+                }
                 // Another site has it, so there is no need to wait for a node that is down.
                 Err(Trouble::Unlikely) => return Err(Trouble::Nowhere),
                 repaired => doubtful = repaired.map(|_| lacking)?,
