@@ -132,6 +132,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Import and restore carry a thing over exactly, or say so](import-and-restore.md)
 - [Importing from a directory that others can change](import-walk.md)
 - [Following a server that stays in use](mirror.md)
+- [Commands that check their result](checked-commands.md)
 - [Serving the mount through NFS](nfs.md)
 - [The console](console.md)
 - [The console's key, and who else can hold its port](console-key.md)

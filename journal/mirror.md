@@ -38,4 +38,4 @@ The random test failed once in seven runs: a pass returned while the kernel stil
 
 120 random histories of up to six passes, half of them with work in the tree too, compared each pass with its dry run and a comparison. No save was lost. That and use by hand found three faults, now mended:
 two moves that would close a loop failed every pass, a comparison after a plain import called every file new, and another path to the same source brought deleted files back.
-In 11 histories the dry run's counts were not the pass's, mostly where a name had passed between a file and a directory: it forecasts moves where the pass removes and adds. That is left.
+In 11 histories the dry run's counts were not the pass's, mostly where a name had passed between a file and a directory: it forecasts moves where the pass removes and adds. That ended when the dry run became [a rehearsal](checked-commands.md).

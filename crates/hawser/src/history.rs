@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 use hawser_model::{Name, SiteName, Time};
 use hawser_node::{Client, Deed, HistoryReport, Request, Response, RestoreReport};
 
-use crate::args::{Running, duration};
+use crate::args::Running;
 use crate::ask::{ask, find_past_path, follow, unexpected};
 use crate::escape::plain;
 use crate::print::{self, count, size};
@@ -35,7 +35,7 @@ pub(crate) struct Restore {
     #[arg(long, value_name = "ID")]
     version: Option<String>,
     /// Bring back all that was deleted beneath a directory within this time, such as 20m or 3d
-    #[arg(long, value_name = "DURATION", value_parser = duration, conflicts_with = "version")]
+    #[arg(long, value_name = "DURATION", value_parser = crate::past::age, conflicts_with = "version")]
     since: Option<Duration>,
     /// Put back its names, bytes, attributes and dates as of a time such as "2027-01-04 10:30", or an age such as 2h
     #[arg(long, value_name = "TIME", value_parser = crate::past::moment, conflicts_with_all = ["version", "since"])]

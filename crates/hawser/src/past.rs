@@ -12,7 +12,7 @@ use hawser_node::{
     ChangeReport, Client, GoBack, GoBackReport, LogQuery, MAX_LISTED, Request, Response, Undo,
 };
 
-use crate::args::{Running, duration};
+use crate::args::Running;
 use crate::ask::{find, find_past_path, follow, unexpected};
 use crate::escape::{plain, say, stdout};
 use crate::print::{self, count};
@@ -42,12 +42,27 @@ pub(crate) struct Log {
 /// A time as people type it, or as Hawser prints it. Without a zone it is in this machine's.
 pub(crate) fn moment(text: &str) -> Result<Time, &'static str> {
     let text = text.trim().replace(" UTC", "Z");
-    let local =
-        || text.parse::<jiff::civil::DateTime>().ok()?.to_zoned_datetime(jiff::tz::TimeZone::system()).ok();
-    let stamp = text.parse::<jiff::Timestamp>().ok().or_else(|| Some(local()?.timestamp()));
-    let age = || SystemTime::now().checked_sub(duration(text.strip_suffix(" ago").unwrap_or(&text)).ok()?);
-    let time = stamp.and_then(|it| SystemTime::try_from(it).ok()).or_else(age);
-    time.map(Time::from).ok_or("expected a time such as \"2027-01-04 10:30\", or an age such as 2h")
+    let stamp = if text.contains('[') {
+        Some(
+            text.parse::<jiff::ZonedDateTime>()
+                .map_err(|_| "the zone in brackets is unknown, or does not fit the time")?
+                .timestamp(),
+        )
+    } else {
+        let local = || {
+            text.parse::<jiff::civil::DateTime>().ok()?.to_zoned_datetime(jiff::tz::TimeZone::system()).ok()
+        };
+        text.parse::<jiff::Timestamp>().ok().or_else(|| Some(local()?.timestamp()))
+    };
+    let ago = || SystemTime::now().checked_sub(age(text.strip_suffix(" ago").unwrap_or(&text)).ok()?);
+    let time = stamp.and_then(|it| SystemTime::try_from(it).ok()).or_else(ago);
+    time.map(Time::from)
+        .ok_or("expected a date and time such as \"2027-01-04 10:30\", or an age with its unit, such as 2h")
+}
+
+/// It needs its unit: `10.30` and `1030` are times of day to whoever types them.
+pub(crate) fn age(text: &str) -> Result<Duration, &'static str> {
+    humantime::parse_duration(text).map_err(|_| "expected an age with its unit, such as 90s, 10m or 2h")
 }
 
 pub(crate) fn log(args: Log) -> Result<()> {

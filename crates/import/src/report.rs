@@ -100,6 +100,11 @@ impl Ledger {
         }
     }
 
+    /// Whether the whole of it has been left out.
+    pub fn is_left_out(&self, path: &[u8]) -> bool {
+        matches!(self.shortfalls.get(&self.shortfalls.hasher().hash_one(path)), Some(Extent::Whole))
+    }
+
     fn count(&mut self, extent: Extent) -> &mut u64 {
         match extent {
             Extent::Whole => &mut self.counts.failed,

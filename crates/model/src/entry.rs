@@ -155,6 +155,7 @@ impl Entry {
             | Action::SavedBy(_)
             | Action::Backdate { .. }
             | Action::Heir(_)
+            | Action::RestoredAs(_)
             | Action::CopiedBack
             | Action::OnFork(_)
             | Action::NoteLoss { .. }

@@ -168,6 +168,9 @@ pub enum Action {
     /// The author saw the version on the fork that began with this one. Should the version be forgotten, the next operation
     /// is for that fork, or for nothing.
     OnFork(VersionId),
+    /// The directory has been deleted, and a restore has brought it back as this one. Unlike an [heir](Self::Heir), that
+    /// stands for it even if another directory gets its place.
+    RestoredAs(ObjectId),
 }
 
 /// What an [`Action::Absent`] says. Each says more than the one before.

@@ -28,6 +28,8 @@ impl Level {
     pub const TALLIES: Self = Self(4);
     /// Adds [`crate::Action::Heir`].
     pub const HEIRS_OF_FOLDERS: Self = Self(4);
+    /// Adds [`crate::Action::RestoredAs`].
+    pub const RESTORED_FOLDERS: Self = Self(5);
     /// Adds the command by which the sync of a directory confirms deletes.
     pub const DIRECTORY_SYNCS: Self = Self(4);
     /// Adds [`crate::AttrChange::ModeOfList`].

@@ -10,6 +10,7 @@ mod annex;
 mod beneath;
 mod bursts;
 mod changes;
+mod clock;
 mod conflict_count;
 mod conflicts;
 mod control;

@@ -66,6 +66,7 @@ pub(crate) struct Node {
     /// What is on the disk of them.
     pub(crate) surroundings: parking_lot::Mutex<Option<neighbours::Surroundings>>,
     pub(crate) bursts: parking_lot::Mutex<Vec<hawser_past::Burst>>,
+    pub(crate) clock: parking_lot::Mutex<crate::clock::Clock>,
     pub(crate) lag: parking_lot::Mutex<crate::lag::Lag>,
     pub(crate) last_contacts: parking_lot::Mutex<crate::peers::LastContacts>,
     /// The [confined](hawser_trust::Credentials::confine) tokens that it has issued and that are still unused.
@@ -224,6 +225,7 @@ impl Node {
             bursts: Default::default(),
             summaries,
             listed_conflicts: Default::default(),
+            clock: Default::default(),
             lag: Default::default(),
             last_contacts: Default::default(),
             last_saves: Default::default(),
@@ -330,6 +332,7 @@ impl Node {
         });
         let node = self.clone();
         tasks.spawn(async move { node.watch_for_bursts().await });
+        tasks.spawn(crate::clock::watch(self.clone()));
         let wan = self.wan.clone();
         tasks.spawn_on(async move { wan.run().await }, &hawser_net::bulk::runtime());
         self.serving.store(true, Ordering::Release);

@@ -13,8 +13,8 @@ use hawser_tree::{Need, Tree, View};
 
 use crate::batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, MAX_ENTRIES, Run};
 use crate::chain::Statement;
-use crate::log::RunRow;
 use crate::log::segment::Reader;
+use crate::log::{RunRow, note_own_entries_returned};
 use crate::replay::Expect;
 use crate::revoked::Standing;
 use crate::writer::Writer;
@@ -28,7 +28,8 @@ pub(crate) fn ingest(tree: &mut Tree, writer: &mut Writer, batches: &[Batch]) ->
     let runs = batches.iter().flat_map(|batch| &batch.commits).flat_map(|commits| &commits.runs);
     let reader = Reader::up_to(runs.map(CommitRun::last));
     let (genesis, members, arrived) = (tree.view().genesis().clone(), BTreeSet::new(), Arrived::default());
-    let mut intake = Intake { tree, writer, genesis, members, reader, arrived, signed: Vec::new() };
+    let own_site = tree.view().site();
+    let mut intake = Intake { tree, writer, own_site, genesis, members, reader, arrived, signed: Vec::new() };
     let added = batches.iter().try_for_each(|batch| {
         batch.commits.iter().try_for_each(|commits| intake.commits(commits))?;
         batch.tentative.iter().try_for_each(|run| intake.run(run))?;
@@ -89,6 +90,7 @@ impl Arrived {
 struct Intake<'t, 'a> {
     tree: &'t mut Tree<'a>,
     writer: &'t mut Writer,
+    own_site: SiteId,
     genesis: Genesis,
     /// The sites that have been found to be members.
     members: BTreeSet<SiteId>,
@@ -208,6 +210,9 @@ impl Intake<'_, '_> {
     /// Checks that an entry is well formed, is its author's to make, and follows from what is held.
     /// If it `is_committed`, the primary answers for what its author may say.
     fn admit(&mut self, entry: &Entry, is_committed: bool) -> Result<(), BatchError> {
+        if entry.id.origin.site == self.own_site {
+            note_own_entries_returned(self.tree.txn());
+        }
         let (id, view) = (entry.id, self.tree.view());
         entry.check().map_err(|error| BatchError::Malformed(id, error))?;
         if self.members.insert(id.origin.site) {

@@ -296,6 +296,10 @@ pub fn apply(
             branch.head.by.seconds = context.arrival.by.seconds.min(*saved.max(&0));
             Ok(Outcome::Applied)
         }
+        Action::RestoredAs(remake) => {
+            branch.restored_as = Some(Box::new(*remake));
+            Ok(Outcome::Applied)
+        }
         Action::Heir(heir) => {
             branch.heir = Some(Box::new(*heir));
             Ok(Outcome::Applied)

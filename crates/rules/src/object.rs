@@ -73,6 +73,9 @@ pub struct Branch {
     /// See [`hawser_model::Action::Heir`].
     #[serde(with = "Added::<7461>")]
     pub heir: Option<Box<ObjectId>>,
+    /// See [`hawser_model::Action::RestoredAs`].
+    #[serde(with = "Added::<6604>")]
+    pub restored_as: Option<Box<ObjectId>>,
 }
 
 /// A version that was renamed to make way for its successor, and goes on as a file of its own.
@@ -395,6 +398,7 @@ impl Branch {
             doubts: Vec::new(),
             absence: None,
             heir: None,
+            restored_as: None,
         }
     }
 

@@ -55,6 +55,6 @@ pub use shown::lock_name::is_lock_name;
 pub use tree::Tree;
 pub use view::wards::{Amount, Ward, WardCount};
 pub use view::{
-    Conflict, ConflictKind, Cursor, DraftInfo, Holding, Item, Listed, Need, Page, Past, Relative, View, Want,
-    kinship,
+    Conflict, ConflictKind, Cursor, DraftInfo, Holding, Item, Listed, Need, Page, Past, Relative, Target,
+    View, Want, kinship,
 };

@@ -28,10 +28,20 @@ impl View<'_> {
         self.rulings().filter_map(quota).collect()
     }
 
-    /// The directory that the quota of `folder` holds for. Once that has been deleted, it is whichever has its place,
-    /// so that only an administrator ends a quota.
+    /// The directory that the quota of `folder` holds for. Once that has been deleted, it is what a restore has made of it,
+    /// or else whichever has its place, so that only an administrator ends a quota.
     pub fn under_quota_of(&self, folder: ObjectId) -> Option<Ino> {
         self.stand_ins(folder).pop()?.1
+    }
+
+    /// Whether a quota goes by the place of the deleted `folder`, so that a restore must say what has become of that.
+    pub fn has_quota_by_place(&self, folder: ObjectId) -> bool {
+        let ends_there = |(account, _): &(Account, u64)| {
+            let Account::Folder(limited) = account else { return false };
+            let way = self.way_down_to(*limited, false);
+            way.len() > 1 && way.last().is_some_and(|(last, _)| *last == folder)
+        };
+        self.level() >= Level::RESTORED_FOLDERS && self.quotas().iter().any(ends_there)
     }
 
     /// The way down to `folder` from the last directory that is shown, with what stands for each on it.
@@ -53,9 +63,13 @@ impl View<'_> {
                 }
                 return way;
             }
-            let heir = self.object(folder).and_then(|it| it.trunk().heir.as_deref().copied());
-            folder = match (heir.filter(|it| by_heirs && !passed.contains(it)), self.places_of(folder).pop())
-            {
+            let successors =
+                self.object(folder).map(|it| (it.trunk().restored_as.clone(), it.trunk().heir.clone()));
+            let (remake, heir) = successors.unwrap_or_default();
+            // One that never reached the log, or has been forgotten, leads nowhere.
+            let remake = remake.filter(|it| !self.places_of(**it).is_empty());
+            let heir = remake.into_iter().chain(heir.filter(|_| by_heirs)).find(|it| !passed.contains(&**it));
+            folder = match (heir.map(|it| *it), self.places_of(folder).pop()) {
                 (Some(heir), _) => heir,
                 (None, Some(place)) => {
                     deleted.push((folder, place.name));
@@ -106,6 +120,14 @@ impl Tree<'_> {
         }
         if !ops.is_empty() && view.level() >= Level::HEIRS_OF_FOLDERS {
             journal.append(self, uid, ops);
+        }
+    }
+
+    /// Logs that a restore has brought back the deleted `folder` as `dir`, if a quota depends on that.
+    pub(crate) fn note_restored(&mut self, uid: u32, folder: ObjectId, dir: Ino, journal: &mut dyn Journal) {
+        if let Some(remake) = self.view().stat(dir).ok().filter(|_| self.view().has_quota_by_place(folder)) {
+            let seen = Seen { object: folder, version: folder.0 };
+            journal.append(self, uid, vec![Op { seen, action: Action::RestoredAs(remake.seen.object) }]);
         }
     }
 

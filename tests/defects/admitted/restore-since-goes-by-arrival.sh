@@ -54,6 +54,8 @@ for site in oslo skarv; do
     [ -z "$(ls "$(mnt $site-1)/reports")" ] || shows "$site began again, and brought back: $(ls "$(mnt $site-1)/reports")"
 done
 
+# Two hours are meant to have passed. A node that has run through the step knows that they have not.
+must lab restart bergen-1
 must on bergen-1 restore "$B" --since 1h
 [ "$(ls "$B")" = second ] || shows "the office brought back: $(ls "$B")"
 holds

@@ -1,14 +1,17 @@
 #!/bin/bash
 # Harm: no way back without an administrator
 # Needs: ordinary use
-# Story: A project is overwritten, renamed and partly deleted. On a vessel that never had its first state, it must be there to browse as it was: read-only,
-#   on the mount and as Samba's Previous Versions, and in no listing. `status.txt` must say what is not yet ashore, and what has a conflict.
+# Story: A project is overwritten, renamed and partly deleted. At the office it must be there to browse as it was: read-only, on the mount and as Samba's
+#   Previous Versions, and in no listing. A vessel that never had its first state must show none of it for that time, and get it by `restore --to`.
+#   `status.txt` must say what is not yet ashore, and what has a conflict.
 . "$(dirname "$0")/../lib.sh"
 
 up < <(echo "case_insensitive = ${CASE_INSENSITIVE:-true}"; topology_of bergen skarv)
 B=$(mnt bergen-1) S=$(mnt skarv-1)
 must lab share skarv
+must lab share bergen
 bob() { lab exec skarv smbclient //10.42.2.1/tree -U bob%bob -s /dev/null -t 100 -c "$1" 2>&1; }
+ashore() { lab exec bergen smbclient //10.42.1.1/tree -U bob%bob -s /dev/null -t 100 -c "$1" 2>&1; }
 describe() { (cd "$1" && find . -printf '%y %m %U %p %l\n' -type f -printf '%s %T@ %p\n' -exec md5sum {} + | sort && getfattr -d proj/hull.dwg); }
 logged() { must on bergen-1 wait --site bergen; sleep 1.1; SECOND=$(date +%s); sleep 1.1; }
 name_of() { date -u -d "@$1" +%F_%H.%M.%SZ; }
@@ -22,7 +25,7 @@ must ln -s hull.dwg "$B/proj/link"
 must setfattr -n user.state -v draft "$B/proj/hull.dwg"
 logged
 describe "$B" >"$T/was"
-first=$(name_of "$SECOND") token=$(date -u -d "@$SECOND" +@GMT-%Y.%m.%d-%H.%M.%S)
+at=$(date -u -d "@$SECOND" +%FT%TZ) first=$(name_of "$SECOND") token=$(date -u -d "@$SECOND" +@GMT-%Y.%m.%d-%H.%M.%S)
 
 for name in hull.dwg scan new; do must save "$B/proj/$name" second; done
 must setfattr -n user.state -v final "$B/proj/hull.dwg"
@@ -35,32 +38,38 @@ logged
 must lab heal skarv
 settle
 must lab cut skarv
-timeout 100 cat "$S/.hawser/past/$first/proj/scan" 2>&1 >/dev/null | grep -q Input/output || shows "bytes that are out of reach gave no error"
+on skarv-1 restore "$S/proj/scan" --at "$at" --to "$S/scan" --yes 2>&1 | grep -q "bytes are not at this site" || shows "bytes that are out of reach gave no error"
 must lab heal skarv
 must lab settle
 
-for mount in "$S" "$B"; do describe "$mount/.hawser/past/$first" | diff "$T/was" - || shows "the past differs at $mount"; done
-diff <(describe "$S") <(describe "$S/.hawser/past/$(name_of "$SECOND")") || shows "the latest past is not the present"
+describe "$B/.hawser/past/$first" | diff "$T/was" - || shows "the past differs at the office"
+had=$(ls -A "$S/.hawser/past/$first") && [ -z "$had" ] || shows "the vessel had nothing then, and its past has: $had"
+diff <(describe "$B") <(describe "$B/.hawser/past/$(name_of "$SECOND")") || shows "the office's latest past is not the present"
+logged
+diff <(describe "$S") <(describe "$S/.hawser/past/$(name_of "$SECOND")") || shows "the vessel's latest past is not the present"
+must on skarv-1 restore "$S/proj/scan" --at "$at" --to "$S/scan" --yes
+md5sum "$S/scan" | cut -c-32 | grep -qFf - "$T/was" || shows "the vessel's copy of the first state differs"
+must rm "$S/scan"
 [ "$(cd "$S" && shopt -s dotglob && echo *)" = "other proj" ] || shows "a listing shows bookkeeping"
 for name in 2001-01-01_00.00.00Z 2999-01-01_00.00.00Z yesterday; do [ ! -e "$S/.hawser/past/$name" ] || shows "$name is shown"; done
-cd "$S/.hawser/past/$first/proj" || exit 2
-for change in "cp same hull.dwg" "touch made" "mkdir made" "rm same" "mv same moved" "chmod 0 same" "setfattr -x user.state hull.dwg" "mv -T $S/other $S/.hawser"; do
+cd "$B/.hawser/past/$first/proj" || exit 2
+for change in "cp same hull.dwg" "touch made" "mkdir made" "rm same" "mv same moved" "chmod 0 same" "setfattr -x user.state hull.dwg" "mv -T $B/other $B/.hawser"; do
     $change 2>&1 | grep -q Read-only || shows "$change was not refused"
 done
-{ cp scan "$S/proj/scan" && md5sum "$S/proj/scan" | cut -c-32 | grep -qFf - "$T/was"; } || shows "a copy out of the past differs"
+{ cp scan "$B/proj/scan" && md5sum "$B/proj/scan" | cut -c-32 | grep -qFf - "$T/was"; } || shows "a copy out of the past differs"
 cd /
 
-listed=$(bob "allinfo proj/hull.dwg" | grep -o '^@GMT[-0-9.]*')
-for time in $listed; do bob "get $time/proj/hull.dwg -"; done | grep -q "first hull.dwg" || shows "the first version is not among: $listed"
-bob "get $token/proj/gone -" | grep -q "first gone" || shows "a deleted file cannot be had through Samba"
-[ "$(bob "ls $token/proj/deck/*" | awk '/^  [a-z]/ { print $1 }' | sort | xargs)" = "old plan" ] || shows "Samba lists: $(bob "ls $token/proj/deck/*")"
-bob "get $token/PROJ/Hull.DWG -" | grep -q "first hull.dwg" || shows "another spelling finds nothing"
+listed=$(ashore "allinfo proj/hull.dwg" | grep -o '^@GMT[-0-9.]*')
+for time in $listed; do ashore "get $time/proj/hull.dwg -"; done | grep -q "first hull.dwg" || shows "the first version is not among: $listed"
+ashore "get $token/proj/gone -" | grep -q "first gone" || shows "a deleted file cannot be had through Samba"
+[ "$(ashore "ls $token/proj/deck/*" | awk '/^  [a-z]/ { print $1 }' | sort | xargs)" = "old plan" ] || shows "Samba lists: $(ashore "ls $token/proj/deck/*")"
+ashore "get $token/PROJ/Hull.DWG -" | grep -q "first hull.dwg" || shows "another spelling finds nothing"
 # With a token, Samba 4.17 looks for the folders on the way in the present.
-bob "get .hawser/past/$first/proj/deck/old/sketch -" | grep -q "first deck/old/sketch" || shows "the past cannot be browsed through Samba"
-bob "put $T/was $token/proj/hull.dwg" | grep -q NT_STATUS || shows "a save into the past was accepted"
-bob "del $token/proj/same" >/dev/null
-[ "$(cat "$S/proj/hull.dwg" "$S/proj/same" | xargs)" = "second first same" ] || shows "a change to the past has hit the present"
-bob ls | grep -q hawser && shows "the share lists bookkeeping"
+ashore "get .hawser/past/$first/proj/deck/old/sketch -" | grep -q "first deck/old/sketch" || shows "the past cannot be browsed through Samba"
+ashore "put $T/was $token/proj/hull.dwg" | grep -q NT_STATUS || shows "a save into the past was accepted"
+ashore "del $token/proj/same" >/dev/null
+[ "$(cat "$B/proj/hull.dwg" "$B/proj/same" | xargs)" = "second first same" ] || shows "a change to the past has hit the present"
+ashore ls | grep -q hawser && shows "the share lists bookkeeping"
 
 settle
 must lab cut skarv

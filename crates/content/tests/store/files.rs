@@ -197,3 +197,14 @@ fn a_refused_save_leaves_the_store_usable() {
     assert_reads(&store, old, b"hull");
     assert_eq!(store.save(b"hull").unwrap().content, old);
 }
+
+#[test]
+fn a_file_is_identified_as_it_would_be_stored() {
+    let (_dir, store) = new_store();
+    let with_hole = [noise(2, MIB), vec![0; 70 * MIB], noise(3, 5)].concat();
+    let sizes = [0, 1, 16 * KIB, 256 * KIB - 1, 256 * KIB, 256 * KIB + 1, MIB, 20 * MIB];
+    for bytes in sizes.map(|size| noise(1, size)).into_iter().chain([vec![0; 256 * KIB], with_hole]) {
+        let identified = hawser_content::identify(&bytes[..], || Ok(())).unwrap();
+        assert_eq!(identified, store.save(&bytes).unwrap().content, "{} bytes", bytes.len());
+    }
+}

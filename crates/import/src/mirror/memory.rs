@@ -2,7 +2,7 @@
 //!
 //! Invariant: the things form a tree under [`TOP`], by ids that outlast a move. So moving a directory changes one record.
 
-use std::collections::HashMap;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -13,8 +13,8 @@ use hawser_tree::storage::Key;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::tally::Tally;
-use super::{Mirror, Mode};
+use super::Mirror;
+use super::tally::{Tally, Witness};
 use crate::Error;
 
 /// The id of the source's top.
@@ -30,6 +30,7 @@ const TWIN: u8 = b't';
 const HAS_TWINS: &[u8] = b"has twins";
 
 const TALLY: &[u8] = b"count of passes";
+const WITNESS: &[u8] = b"witness";
 
 /// One thing as the source has it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,14 +60,28 @@ pub(super) struct Memory {
     database: Database,
     rows: Keyspace,
     last_id: u64,
-    is_writable: bool,
-    /// For a pass that may remember nothing: the new directories that the tree has already, as after a plain import.
-    supposed: HashMap<u64, Thing>,
+    home: Home,
+    /// In a rehearsal `rows` are a copy, in this store. These are the real ones.
+    original: Option<(Database, Keyspace)>,
+}
+
+/// Where a pair is remembered: in a directory of `mirrors`, to which all the pair's other names are links.
+struct Home {
+    path: PathBuf,
+    /// The source's path as it was given, and as it is without links.
+    sources: [PathBuf; 2],
 }
 
 impl Memory {
-    pub fn open(data: &Path, Mirror { source, to, mode }: &Mirror) -> Result<Self, Error> {
-        let path = directory(data, source, to).map_err(fjall::Error::Io)?;
+    /// `destination` is what has the destination's name now.
+    pub fn open(
+        data: &Path,
+        mirror: &Mirror,
+        destination: impl Iterator<Item = ObjectId>,
+    ) -> Result<Self, Error> {
+        let home = Home::find(data, mirror, destination).map_err(fjall::Error::Io)?;
+        let path = &home.path;
+        hawser_lsm::check_journals(path).map_err(fjall::Error::Io)?;
         let database = Database::builder(path).worker_threads(1).open();
         let database = database.map_err(|error| match error {
             fjall::Error::Locked => Error::PassRunning,
@@ -81,13 +96,37 @@ impl Memory {
             }
             rows.insert(HAS_TWINS, [])?;
         }
-        Ok(Self {
-            database,
-            rows,
-            last_id: last.map_or(TOP, |it| it.id),
-            is_writable: *mode == Mode::Apply,
-            supposed: HashMap::new(),
-        })
+        Ok(Self { database, rows, last_id: last.map_or(TOP, |it| it.id), home, original: None })
+    }
+
+    /// From now on only a copy is changed. Returns a place for the tree's rehearsed rows. Both go with this memory.
+    pub fn begin_rehearsal(&mut self) -> Result<Keyspace, Error> {
+        let path = self.home.path.with_extension("rehearsal");
+        if path.exists() {
+            std::fs::remove_dir_all(&path).map_err(fjall::Error::Io)?;
+        }
+        let scratch = Database::builder(path).worker_threads(1).temporary(true).open()?;
+        let [copy, tree] =
+            ["things", "tree"].map(|name| scratch.keyspace(name, KeyspaceCreateOptions::default));
+        let copy = copy?;
+        for row in self.rows.iter() {
+            let (key, value) = row.into_inner()?;
+            copy.insert(key, value)?;
+        }
+        self.original =
+            Some((std::mem::replace(&mut self.database, scratch), std::mem::replace(&mut self.rows, copy)));
+        Ok(tree?)
+    }
+
+    /// Has later passes find this memory by the destination itself, whatever its name is then.
+    pub fn follow_destination(&self) -> Result<(), Error> {
+        match self.get(TOP)?.and_then(|top| top.twin).filter(|_| self.original.is_none()) {
+            Some((object, _)) => Ok(self
+                .home
+                .link(&names(&self.home.sources, &("object", object)))
+                .map_err(fjall::Error::Io)?),
+            None => Ok(()),
+        }
     }
 
     pub fn new_id(&mut self) -> u64 {
@@ -96,14 +135,7 @@ impl Memory {
     }
 
     pub fn get(&self, id: u64) -> Result<Option<Thing>, Error> {
-        Ok(self.load(key(RECORD, id, None))?.or_else(|| self.supposed.get(&id).cloned()))
-    }
-
-    /// Lets a pass that changes nothing look into the tree's like of a new `directory`.
-    pub fn suppose(&mut self, directory: &Thing) {
-        if !self.is_writable {
-            self.supposed.insert(directory.id, directory.clone());
-        }
+        self.load(key(RECORD, id, None))
     }
 
     pub fn named(&self, directory: u64, name: &Name) -> Result<Option<Thing>, Error> {
@@ -142,7 +174,7 @@ impl Memory {
     /// `None` forgets it.
     pub fn set(&self, id: u64, thing: Option<&Thing>) -> Result<(), Error> {
         let before = self.get(id)?;
-        if !self.is_writable || before.as_ref() == thing {
+        if before.as_ref() == thing {
             return Ok(());
         }
         let (mut batch, keys) =
@@ -160,24 +192,33 @@ impl Memory {
         Ok(batch.commit()?)
     }
 
-    /// Has the next pass read a file whose times hide a change.
+    /// Has the next pass read a file whose times hide a change. That outlasts a rehearsal.
     pub fn distrust(&self, thing: &Thing) -> Result<(), Error> {
-        let thing = Thing { inode: SourceInode { changed: None, ..thing.inode }, ..thing.clone() };
-        Ok(self.rows.insert(key(RECORD, thing.id, None), codec::encode(&thing))?)
+        let (rows, key) =
+            (self.original.as_ref().map_or(&self.rows, |(_, rows)| rows), key(RECORD, thing.id, None));
+        if let Some(mut known) = rows.get(&key)?.map(|row| decode::<Thing>(&row)).transpose()? {
+            known.inode.changed = None;
+            rows.insert(key, codec::encode(&known))?;
+        }
+        Ok(())
     }
 
-    pub fn tally(&self) -> Result<Option<Tally>, Error> {
-        self.load(TALLY.to_vec())
+    pub fn tally(&self) -> Result<Option<(Tally, Witness)>, Error> {
+        Ok(self.load(TALLY.to_vec())?.zip(Some(self.load(WITNESS.to_vec())?.unwrap_or_default())))
     }
 
     /// Durably.
-    pub fn set_tally(&self, tally: &Tally) -> Result<(), Error> {
-        self.rows.insert(TALLY, codec::encode(tally))?;
+    pub fn set_tally(&self, tally: &Tally, witness: &Witness) -> Result<(), Error> {
+        let mut batch = self.database.batch();
+        batch.insert(&self.rows, TALLY, codec::encode(tally));
+        batch.insert(&self.rows, WITNESS, codec::encode(witness));
+        batch.commit()?;
         self.sync()
     }
 
     pub fn sync(&self) -> Result<(), Error> {
-        Ok(self.database.persist(PersistMode::SyncAll)?)
+        let lasting = self.original.as_ref().map_or(&self.database, |(database, _)| database);
+        Ok(lasting.persist(PersistMode::SyncAll)?)
     }
 
     fn load<T: DeserializeOwned>(&self, key: Vec<u8>) -> Result<Option<T>, Error> {
@@ -185,22 +226,46 @@ impl Memory {
     }
 }
 
-/// Where a pair is remembered. That is found by the source's path as it was given, and as it is without links.
-fn directory(data: &Path, source: &Path, to: &[Name]) -> std::io::Result<PathBuf> {
-    let [given, real] = [PathBuf::from_iter(source.components()), source.canonicalize()?].map(|source| {
-        PathBuf::from(&blake3::hash(&codec::encode(&(source.as_os_str().as_bytes(), to))).to_hex()[..32])
-    });
-    let mirrors = data.join("mirrors");
-    let (known, other) = if mirrors.join(&given).exists() { (given, real) } else { (real, given) };
-    std::fs::DirBuilder::new().recursive(true).mode(0o700).create(mirrors.join(&known))?;
-    if mirrors.join(&other).symlink_metadata().is_err() {
-        std::os::unix::fs::symlink(&known, mirrors.join(other))?;
+impl Home {
+    /// The destination itself goes before its name, which another directory may have had.
+    fn find(data: &Path, mirror: &Mirror, destination: impl Iterator<Item = ObjectId>) -> io::Result<Self> {
+        let sources = [PathBuf::from_iter(mirror.source.components()), mirror.source.canonicalize()?];
+        let (mirrors, by_name) = (data.join("mirrors"), names(&sources, &mirror.to));
+        let mut all =
+            destination.flat_map(|object| names(&sources, &("object", object))).chain(by_name.clone());
+        let known =
+            mirrors.join(all.find(|name| mirrors.join(name).exists()).as_ref().unwrap_or(&by_name[1]));
+        if !known.exists() && known.is_symlink() {
+            std::fs::remove_file(&known)?;
+        }
+        std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&known)?;
+        let path = known.read_link().map_or(known, |target| mirrors.join(target));
+        let home = Self { path, sources };
+        home.link(&by_name).map(|()| home)
     }
-    Ok(mirrors.join(known))
+
+    /// Gives it those of `names` that are free.
+    fn link(&self, names: &[String]) -> io::Result<()> {
+        for link in names.iter().map(|name| self.path.with_file_name(name)) {
+            if !link.exists() {
+                // It may lead to a memory that has been deleted.
+                let _ = std::fs::remove_file(&link);
+                std::os::unix::fs::symlink(self.path.file_name().unwrap_or_default(), link)?;
+                std::fs::File::open(self.path.with_file_name("."))?.sync_all()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn names(sources: &[PathBuf; 2], destination: &impl Serialize) -> [String; 2] {
+    sources.each_ref().map(|source| {
+        blake3::hash(&codec::encode(&(source.as_os_str().as_bytes(), destination))).to_hex()[..32].to_owned()
+    })
 }
 
 fn decode<T: DeserializeOwned>(row: &[u8]) -> Result<T, Error> {
-    Ok(codec::decode(row).map_err(|error| fjall::Error::Io(std::io::Error::other(error)))?)
+    Ok(codec::decode(row).map_err(|error| fjall::Error::Io(io::Error::other(error)))?)
 }
 
 fn key(kind: u8, number: u64, name: Option<&Name>) -> Vec<u8> {

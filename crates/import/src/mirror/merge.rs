@@ -3,27 +3,26 @@
 //! Invariant: bytes are replaced or removed only if they are the ones that the source had. If `hull.dwg` has been saved in
 //! the tree, the source's delete leaves it, and the source's edit makes it a conflict copy.
 
-use std::collections::HashSet;
-use std::ffi::{OsStr, OsString};
-use std::io::{self, Read};
+use std::ffi::OsStr;
+use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use hawser_content::{Purpose, Saved};
+use hawser_content::Saved;
 use hawser_model::{AttrChange, Attrs, Body, Content, Name, Time};
-use hawser_tree::{At, Call, Ino, Item, Reader, RenameMode, Save, attributed_name};
+use hawser_tree::{At, Call, Ino, Item, Reader, RenameMode, Save, Target, attributed_name};
 
+use super::Pass;
+use super::comparison::has_had;
 use super::memory::Thing;
 use super::steps::{Effect, Step};
+use super::tally::Trust;
 use super::walk::os_name;
-use super::{Mode, Pass};
 use crate::directory::Steady;
 use crate::handle::Handle;
 use crate::mending::needs_mending;
 use crate::report::Finding;
 use crate::{Error, packer};
-
-const BUFFER_BYTES: u64 = 1 << 20;
 
 const PUT_AWAY: &str = "it was moved into a closed directory at the source, and elsewhere in the tree, where it stays, \
     closed to all but its owner";
@@ -34,10 +33,43 @@ impl Pass {
         &mut self,
         path: &Path,
         thing: Thing,
-        known: Option<Thing>,
+        mut known: Option<Thing>,
         handle: &Handle,
     ) -> Result<(), Error> {
+        if let Some(known) = &known {
+            self.bring_back_if_lost(path, known, handle)?;
+        }
+        if let Some(lost) = known.take_if(|it| self.trust == Trust::Void && !self.has_reached_tree(it)) {
+            self.memory.set(lost.id, None)?;
+        }
         self.step_for_file(path, thing, known, handle)?.map_or(Ok(()), |step| self.push(step))
+    }
+
+    /// Whether the tree or its history bears out that `known` was brought over.
+    fn has_reached_tree(&self, known: &Thing) -> bool {
+        let rows = self.stage.view();
+        known.twin.as_ref().is_some_and(|(object, _)| has_had(&rows.tree(), *object, &known.body))
+    }
+
+    /// If the site has lost the bytes that a pass brought over, and the source still has them, shows that version again.
+    pub(super) fn bring_back_if_lost(
+        &mut self,
+        path: &Path,
+        known: &Thing,
+        handle: &Handle,
+    ) -> Result<(), Error> {
+        let Some(lost) = known.body.bytes_apart().filter(|it| self.lost.contains_key(it)) else {
+            return Ok(());
+        };
+        let (content, saved) = self.read(handle)?;
+        if content == lost {
+            self.stage.secure(&saved)?;
+            self.stage.land(&self.lost[&lost])?;
+            self.lost.remove(&lost);
+            self.ledger.counts.mirrored.changed += 1;
+            self.note(path, Finding::Remark("the site has lost its bytes, which a pass brings over again"));
+        }
+        Ok(())
     }
 
     fn step_for_file(
@@ -51,44 +83,35 @@ impl Pass {
             (it.inode, it.mtime, &it.attrs) == (thing.inode, thing.mtime, &thing.attrs)
                 && it.inode.changed.is_some()
         });
-        let lost = known.as_ref().and_then(|it| self.lost.get(&it.body.bytes_apart()?));
-        if lost.is_some() && !self.applies() {
-            return Err(
-                io::Error::other("the site has lost its bytes, which a pass brings over again").into()
-            );
-        }
-        let mends = match known.as_ref().filter(|_| self.applies()) {
-            Some(_) if lost.is_some() => true,
+        let mends = match known.as_ref().filter(|_| !self.stage.is_rehearsal()) {
             Some(known) => self
                 .shown(known)?
-                .is_some_and(|it| it.body == known.body && needs_mending(&self.site, &it.body)),
+                .is_some_and(|it| it.body == known.body && needs_mending(&self.stage.site, &it.body)),
             None => false,
         };
-        if is_untouched && !mends && self.mirror.mode != Mode::Compare {
-            return Ok(None);
+        let mut saved = None;
+        match known.as_ref().filter(|_| is_untouched && !mends) {
+            Some(_) if self.trust != Trust::Void => return Ok(None),
+            Some(known) => thing.body = known.body.clone(),
+            None if matches!(thing.body, Body::File(_)) => {
+                let content;
+                (content, saved) = self.read(handle)?;
+                thing.body = Body::File(content);
+            }
+            None => {}
         }
         thing.twin = known.as_ref().and_then(|it| it.twin.clone());
-        let saved = self.read(&mut thing, known.as_ref(), is_untouched, handle)?;
-        if let Some(saved) = saved.as_ref().filter(|_| mends) {
-            let runtime = tokio::runtime::Handle::current();
-            runtime.block_on(self.site.secure_all(&[saved.content], Purpose::Save))?;
-            if let Some(versions) = self.lost.get(&saved.content) {
-                runtime.block_on(self.site.land(versions)).map_err(io::Error::other)?;
-            }
+        if mends {
+            self.stage.secure(&saved)?;
         }
         let shown = self.shown(known.as_ref().unwrap_or(&thing))?;
         let is_edited = known.as_ref().is_none_or(|it| it.body != thing.body);
-        if let Some(known) = known.as_ref().filter(|_| is_untouched && is_edited) {
-            self.memory.distrust(known)?;
-        }
         let mut step = Step { saved, ..Step::new(path, &thing) };
         let Some(shown) = shown else {
             if is_edited {
                 step.remark =
                     known.map(|_| "it was deleted in the tree and changed at the source, so it is back");
                 self.add(&mut step, &thing)?;
-            } else if self.mirror.mode == Mode::Compare {
-                step.remark = Some("it was deleted in the tree");
             }
             return Ok(Some(step));
         };
@@ -114,6 +137,7 @@ impl Pass {
                 step.calls.extend(set(shown.ino, shown.attrs.changes_to(&between)));
                 step.calls.push(Call::Save(save));
                 step.calls.extend(set(shown.ino, between.changes_to(&attrs)));
+                (step.target.body, step.target.mtime) = (Some(thing.body.clone()), Some(thing.mtime));
                 step.effect = if is_sources { Effect::Changed } else { Effect::Conflict };
             }
             _ => {
@@ -121,17 +145,16 @@ impl Pass {
                 let is_redated = shown.body == thing.body && shown.mtime == was.0 && thing.mtime != was.0;
                 changes.extend(is_redated.then_some(AttrChange::Mtime(thing.mtime)));
                 step.calls.extend(set(shown.ino, changes));
-                if self.mirror.mode == Mode::Compare {
-                    step.remark = step.remark.or(self.difference(&thing, &shown, &attrs)?);
-                }
+                step.target.mtime = is_redated.then_some(thing.mtime);
             }
         }
+        step.target.attrs = Some(attrs);
         Ok(Some(Step { subject: Some(shown), ..step }))
     }
 
     /// Whether `shown` was made from the source's present version, which a pass has saved and the memory has lost.
     fn was_brought_over(&self, thing: &Thing, known: Option<&Thing>, shown: &Item) -> bool {
-        let (Some(known), rows) = (known, self.site.view()) else { return false };
+        let (Some(known), rows) = (known, self.stage.view()) else { return false };
         let view = rows.tree();
         let seen = view.base_of_draft(shown.seen).unwrap_or(shown.seen);
         let versions = view.versions(seen, Reader { uid: 0, groups: &[] }).map(|it| it.version);
@@ -150,7 +173,7 @@ impl Pass {
         effect: Effect,
     ) -> Result<Thing, Error> {
         thing.twin = known.as_ref().and_then(|it| it.twin.clone());
-        let (mut step, is_new) = (Step { effect, ..Step::new(path, &thing) }, known.is_none());
+        let mut step = Step { effect, ..Step::new(path, &thing) };
         match (self.shown(known.as_ref().unwrap_or(&thing))?, known) {
             (None, None) => {
                 self.add(&mut step, &thing)?;
@@ -169,17 +192,11 @@ impl Pass {
                         && packer::is_as_closed(&shown.attrs, &thing.attrs, self.above.uid);
                 let attrs = merge_attrs(was, is_base_sure, &thing.attrs, &shown.attrs, &mut step);
                 step.calls.extend(set(shown.ino, shown.attrs.changes_to(&attrs)));
-                if self.mirror.mode == Mode::Compare && thing.place.is_some() {
-                    step.remark = step.remark.or(self.difference(&thing, &shown, &attrs)?);
-                }
+                step.target.attrs = Some(attrs);
                 step.subject = Some(shown);
             }
         }
-        self.take(step).inspect(|thing| {
-            if is_new {
-                self.memory.suppose(thing);
-            }
-        })
+        self.take(step)
     }
 
     /// Moves `known` to where `thing` is, unless it has been moved in the tree too. Returns whether it has been merged as well.
@@ -197,7 +214,9 @@ impl Pass {
             match self.unmoved(known, &shown)?.filter(|_| !is_in_the_way) {
                 None if self.has_been_put_away(known, thing, &shown)? => {
                     step.remark = Some(PUT_AWAY);
-                    step.calls.extend(set(shown.ino, vec![AttrChange::Mode(shown.attrs.mode & !0o077)]));
+                    let mode = shown.attrs.mode & !0o077;
+                    step.calls.extend(set(shown.ino, vec![AttrChange::Mode(mode)]));
+                    step.target.attrs = Some(Attrs { mode, ..shown.attrs.clone() });
                     step.subject = Some(shown);
                 }
                 None if is_in_the_way => {
@@ -234,7 +253,7 @@ impl Pass {
                         remover: None,
                         just_closed: false,
                     });
-                    self.gone.extend((!self.applies()).then_some(shown.ino));
+                    step.target.at = Some(to.clone());
                     (step.subject, step.named, step.effect) = (Some(shown), Some(to), Effect::Moved);
                 }
             }
@@ -253,7 +272,7 @@ impl Pass {
 
     /// Whether its move at the source has put it behind a barrier that `shown` is not behind.
     fn has_been_put_away(&self, known: &Thing, thing: &Thing, shown: &Item) -> Result<bool, Error> {
-        let rows = self.site.view();
+        let rows = self.stage.view();
         let view = rows.tree();
         let way = std::iter::successors(view.locate(shown.ino), |at| view.locate(at.dir));
         let mut passed = Vec::from_iter(way.filter_map(|at| view.stat(at.dir).ok()?.attrs.barrier()));
@@ -277,7 +296,7 @@ impl Pass {
                     within.into_iter().map(|it| (path.join(os_name(&it).unwrap_or_default()), it, false)),
                 );
                 continue;
-            } else if is_directory && self.applies() {
+            } else if is_directory {
                 self.flush()?;
                 if !self.memory.within(known.id)?.is_empty() {
                     continue;
@@ -289,8 +308,7 @@ impl Pass {
                 ..Step::new(&path, &known)
             };
             if let Some(shown) = self.shown(&known)? {
-                let is_in_use = is_directory
-                    && self.site.view().tree().list_all(shown.ino).any(|it| !self.gone.contains(&it.ino));
+                let is_in_use = is_directory && self.stage.view().tree().list_all(shown.ino).next().is_some();
                 match self.unmoved(&known, &shown)?.filter(|_| shown.body == known.body && !is_in_use) {
                     Some(at) if is_directory => step.calls.push(Call::RemoveDir(at)),
                     Some(at) => step.calls.push(Call::Unlink(at, None)),
@@ -299,7 +317,6 @@ impl Pass {
                             Some("it was deleted at the source and changed in the tree, so it stays")
                     }
                 }
-                self.gone.extend((!self.applies() && !step.calls.is_empty()).then_some(shown.ino));
                 step.subject = Some(shown);
             }
             self.push(step)?;
@@ -309,48 +326,33 @@ impl Pass {
 
     /// Gives a directory the source's time.
     pub(super) fn date(&mut self, path: &Path, id: u64, mtime: Time) -> Result<(), Error> {
-        let Some(known) = self.memory.get(id)?.filter(|_| self.applies()) else { return Ok(()) };
+        let Some(known) = self.memory.get(id)? else { return Ok(()) };
         let shown = self.shown(&known)?.filter(|it| it.mtime != mtime && it.ino != Ino::ROOT);
         let calls = Vec::from_iter(shown.and_then(|it| set(it.ino, vec![AttrChange::Mtime(mtime)])));
         self.push(Step { calls, effect: Effect::Uncounted, ..Step::new(path, &Thing { mtime, ..known }) })
     }
 
-    /// Notes the names that only the tree has in `directory`.
-    pub(super) fn list_surplus(
-        &mut self,
-        path: &Path,
-        directory: &Thing,
-        names: &HashSet<OsString>,
-    ) -> Result<(), Error> {
-        let Some(shown) = self.shown(directory)? else { return Ok(()) };
-        for listed in self.site.view().tree().list_all(shown.ino) {
+    /// Notes the names in `dir` that the source does not account for.
+    pub(super) fn list_surplus(&mut self, path: &Path, dir: Ino, is_expected: impl Fn(&OsStr) -> bool) {
+        for listed in self.stage.view().tree().list_all(dir) {
             let name = OsStr::from_bytes(listed.name.as_bytes());
-            if !names.contains(name) && self.memory.named(directory.id, &listed.name)?.is_none() {
+            if !is_expected(name) {
                 self.note(&path.join(name), Finding::Remark("only the tree has it"));
             }
         }
-        Ok(())
-    }
-
-    fn difference(&self, thing: &Thing, shown: &Item, attrs: &Attrs) -> Result<Option<&'static str>, Error> {
-        Ok(match self.unmoved(thing, shown)? {
-            _ if shown.body != thing.body => Some("it was saved in the tree"),
-            None => Some("it was moved in the tree"),
-            Some(_) => (*attrs != thing.attrs).then_some("it has other attributes in the tree"),
-        })
     }
 
     /// Where `shown` is, if that is where a pass has put it.
     fn unmoved(&self, known: &Thing, shown: &Item) -> Result<Option<At>, Error> {
-        let at = self.site.view().tree().locate(shown.ino);
+        let at = self.stage.view().tree().locate(shown.ino);
         Ok(self.place_of(known)?.filter(|place| Some(place) == at.as_ref()))
     }
 
     fn add(&mut self, step: &mut Step, thing: &Thing) -> Result<(), Error> {
         let at = self.free_name(thing, step, None)?;
         let (body, attrs) = (thing.body.clone(), thing.attrs.clone());
-        step.goods =
-            Some((at.dir, hawser_tree::Imported { name: at.name.clone(), body, mtime: thing.mtime, attrs }));
+        let goods = hawser_tree::Imported { name: at.name.clone(), body, mtime: thing.mtime, attrs };
+        (step.target, step.goods) = (Target::exactly(at.dir, goods.clone()), Some((at.dir, goods)));
         (step.named, step.effect) = (Some(at), Effect::Added);
         Ok(())
     }
@@ -372,9 +374,7 @@ impl Pass {
             |later: i64| attributed_name(&name, "import", Time::from_parts(thing.mtime.parts().0 + later, 0));
         let mut names =
             [name.clone()].into_iter().chain((0..100).map(beside)).map(|name: Name| At { dir, name });
-        let is_free = |at: &At| {
-            self.lookup(at).is_none_or(|there| Some(there.ino) == own || self.gone.contains(&there.ino))
-        };
+        let is_free = |at: &At| self.lookup(at).is_none_or(|there| Some(there.ino) == own);
         let at = names.find(is_free).ok_or_else(|| io::Error::other("its name is in use"))?;
         if at.name != name && thing.id != step.thing.id {
             step.remark = Some("its directory is back as \"(from import …)\", since the name is in use");
@@ -385,55 +385,8 @@ impl Pass {
         Ok(at)
     }
 
-    /// Finds out which bytes a regular file has. Only a pass that changes the tree stores them.
-    fn read(
-        &self,
-        thing: &mut Thing,
-        known: Option<&Thing>,
-        is_untouched: bool,
-        handle: &Handle,
-    ) -> Result<Option<Saved>, Error> {
-        let Body::File(Content { size, .. }) = thing.body else { return Ok(None) };
-        let mut buffer = vec![0; size.clamp(1, BUFFER_BYTES) as usize];
-        if self.applies() {
-            let saved =
-                packer::store(&self.site, Steady::open(handle)?, &mut buffer, || self.caller.is_closed())?;
-            thing.body = Body::File(saved.content);
-            return Ok(Some(saved));
-        }
-        let shown = self.shown(known.unwrap_or(thing))?.map(|it| it.body);
-        if let Some(body) = &shown
-            && self.holds(handle, body, &mut buffer)?
-        {
-            thing.body = body.clone();
-        } else if let Some(Thing { body, .. }) = known.filter(|it| Some(&it.body) != shown.as_ref())
-            // The history may have let those bytes go.
-            && self.holds(handle, body, &mut buffer).unwrap_or(is_untouched)
-        {
-            thing.body = body.clone();
-        }
-        Ok(None)
-    }
-
-    fn holds(&self, handle: &Handle, body: &Body, buffer: &mut [u8]) -> Result<bool, Error> {
-        let &Body::File(content) = body else { return Ok(false) };
-        let (mut file, mut stored, mut offset) = (Steady::open(handle)?, buffer.to_vec(), 0);
-        while content.size == handle.stat.len() {
-            let read = file.read(buffer)?;
-            if read == 0 {
-                return Ok(offset == content.size);
-            }
-            self.site.content().read_at(content, offset, &mut stored[..read]).map_err(|error| {
-                io::Error::other(format!("this node cannot read the tree's bytes: {error}"))
-            })?;
-            if stored[..read] != buffer[..read] {
-                break;
-            } else if self.caller.is_closed() {
-                return Err(Error::Abandoned);
-            }
-            offset += read as u64;
-        }
-        Ok(false)
+    fn read(&self, file: &Handle) -> Result<(Content, Option<Saved>), Error> {
+        self.stage.take_in(Steady::open(file)?, file.stat.len(), || self.caller.is_closed())
     }
 }
 

@@ -3,11 +3,14 @@
 //! Invariant: a pass changes only what the source has changed since it was [remembered](memory), and removes or replaces
 //! only bytes that came from the source. So a drawing that was saved in both places ends as two files.
 //!
-//! The tree is changed first, and the memory after it. A pass that was interrupted finds its work done, and remembers it.
+//! The tree is changed first, then held against each step's target, and only then is the step remembered. A pass that was
+//! interrupted finds its work done, and remembers it. A dry run is the same pass, on [another stage](stage).
 
+mod comparison;
 mod memory;
 mod merge;
 mod opening;
+mod stage;
 mod steps;
 mod tally;
 mod walk;
@@ -25,7 +28,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use self::memory::Memory;
 use self::opening::Openings;
+use self::stage::Stage;
 use self::steps::Step;
+use self::tally::Trust;
 use crate::report::{Extent, Finding, Ledger};
 use crate::{Error, Progress};
 
@@ -72,7 +77,7 @@ enum Message {
 
 /// One pass's way into the tree.
 struct Pass {
-    site: Site,
+    stage: Stage,
     mirror: Mirror,
     /// Of the directories that are made above the destination. Their owner makes all changes.
     above: Attrs,
@@ -81,14 +86,15 @@ struct Pass {
     queue: Vec<Step>,
     /// The things that it has found under other names, and so never removes.
     moved: HashSet<u64>,
-    /// In a dry run: what would have been removed or moved from its place by now.
-    gone: HashSet<Ino>,
+    /// The directories that it has added. Each stands for all in it.
+    added: HashSet<u64>,
     openings: Openings,
     /// The site's own saves whose bytes it has lost. They are not shown, though nobody has replaced them.
     lost: HashMap<Content, Vec<Seen>>,
     caller: mpsc::Sender<Message>,
-    /// Passes have changed the tree that the memory [knows nothing of](tally).
-    has_forgotten: bool,
+    trust: Trust,
+    /// See [`hawser_replica::Log::own_entries_returned`].
+    returned: u64,
     /// This pass has raised the tally.
     is_counted: Cell<bool>,
 }
@@ -107,31 +113,14 @@ pub async fn mirror<F: Future<Output = HashSet<Ino>>>(
     let (own_site, (caller, mut messages)) = (site.clone(), mpsc::channel(1));
     let pass = tokio::task::spawn_blocking(move || {
         let source = walk::Source::open(&mirror.source, &data)?;
-        let (memory, above) = (Memory::open(&data, &mirror)?, Attrs::new(0o755, owner.0, owner.1));
-        let (ledger, queue, moved, gone, openings) = Default::default();
-        let mut lost = HashMap::<_, Vec<_>>::new();
-        for (want, _) in own_site.view().tree().own_lost_saves() {
-            lost.entry(want.content).or_default().push(want.seen);
-        }
-        let has_forgotten = memory.tally()?.is_some_and(|it| it.has_forgotten(&own_site));
-        let mut pass = Pass {
-            site: own_site,
-            mirror,
-            above,
-            memory,
-            ledger,
-            queue,
-            moved,
-            gone,
-            openings,
-            lost,
-            caller,
-            has_forgotten,
-            is_counted: Cell::new(false),
-        };
+        let mut pass = Pass::new(own_site, mirror, &data, owner, caller)?;
         let outcome = walk::walk(&source, &mut pass);
         let counted = pass.count_end(outcome.is_ok());
-        let outcome = outcome.and(counted).and(pass.memory.sync());
+        let outcome = outcome.and(counted).and_then(|()| match pass.mirror.mode {
+            Mode::Compare => comparison::compare(&source, &mut pass),
+            Mode::Apply | Mode::DryRun => Ok(()),
+        });
+        let outcome = outcome.and(pass.stage.check()).and(pass.memory.sync());
         let _ = pass.caller.blocking_send(Message::Progress(pass.ledger.close()));
         outcome
     });
@@ -147,8 +136,46 @@ pub async fn mirror<F: Future<Output = HashSet<Ino>>>(
 }
 
 impl Pass {
-    fn applies(&self) -> bool {
-        self.mirror.mode == Mode::Apply
+    fn new(
+        site: Site,
+        mirror: Mirror,
+        data: &Path,
+        owner: (u32, u32),
+        caller: mpsc::Sender<Message>,
+    ) -> Result<Self, Error> {
+        let rows = site.view();
+        let destination =
+            mirror.to.iter().try_fold(Ino::ROOT, |dir, name| Some(rows.lookup(dir, name).ok()?.ino));
+        let members = destination.and_then(|dir| rows.tree().members_of(dir).ok()).unwrap_or_default();
+        let mut memory = Memory::open(data, &mirror, members.into_iter().map(|(seen, _)| seen.object))?;
+        let scratch = (mirror.mode != Mode::Apply).then(|| memory.begin_rehearsal()).transpose()?;
+        let stage = Stage::new(site, scratch);
+
+        let (rows, mut lost) = (stage.view(), HashMap::<_, Vec<_>>::new());
+        let view = rows.tree();
+        for want in view.sought(None).filter(|want| want.author == view.site() && !want.stored) {
+            lost.entry(want.content).or_default().push(want.seen);
+        }
+        let returned = rows.log().own_entries_returned();
+        let trust = memory.tally()?.map_or(Trust::Sound, |(tally, witness)| tally.trust(&witness, &rows));
+        let (ledger, queue, moved, added, openings, is_counted) = Default::default();
+        let above = Attrs::new(0o755, owner.0, owner.1);
+        Ok(Self {
+            stage,
+            mirror,
+            above,
+            memory,
+            ledger,
+            queue,
+            moved,
+            added,
+            openings,
+            lost,
+            caller,
+            trust,
+            returned,
+            is_counted,
+        })
     }
 
     /// Fails once nobody waits for the pass.

@@ -40,9 +40,7 @@ impl Pass {
     ) -> Result<bool, Error> {
         let (was, is) = (&known.attrs, &directory.attrs);
         // If the tree has changed its rights too, nobody gains any.
-        if !self.applies()
-            || admits_nobody_new(is, was)
-            || self.shown(known)?.is_none_or(|shown| !shown.attrs.same_access(was))
+        if admits_nobody_new(is, was) || self.shown(known)?.is_none_or(|shown| !shown.attrs.same_access(was))
         {
             return Ok(false);
         }
@@ -70,7 +68,7 @@ impl Pass {
             }
             (was, _) => was.is_directory(),
         };
-        Ok(self.applies() && may_be_outdated && !self.barriers_left(known, thing)?.is_empty())
+        Ok(may_be_outdated && !self.barriers_left(known, thing)?.is_empty())
     }
 
     fn barriers_left(&self, known: &Thing, thing: &Thing) -> Result<Vec<Thing>, Error> {
@@ -101,6 +99,7 @@ impl Pass {
             return Ok(());
         }
         step.calls.extend(set(shown.ino, closing));
+        step.target.attrs = Some(Attrs { mode, uid, ..attrs.clone() });
         if is_reopened {
             (step.thing.attrs.mode, step.thing.attrs.uid) = (mode, uid);
             self.openings.only_moved.extend((known.attrs == thing.attrs).then_some(known.id));

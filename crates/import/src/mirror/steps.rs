@@ -1,17 +1,18 @@
 //! Finds the tree's twin of a remembered thing, and changes the tree in batches.
 //!
-//! Invariant: a step is carried out only if its subject is still as it was seen, and is remembered and counted only then.
-//! A file that somebody saves just before its step is left for the next pass.
+//! Invariant: a step is carried out only if its subject is still as it was seen, and is remembered and counted only
+//! if the tree is then as its target says. A file that somebody saves just before its step is left for the next pass.
 
 use std::collections::HashSet;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use hawser_content::{Purpose, Saved};
+use hawser_content::Saved;
 use hawser_model::{Attrs, Body, Place};
 use hawser_replica::{Command, Refusal, Reply};
-use hawser_tree::{At, Call, CallError, Companion, Imported, Ino, Item, Plan, Protection, Reader, Shipment};
-use tokio::runtime::Handle;
+use hawser_tree::{
+    At, Call, CallError, Companion, Imported, Ino, Item, Plan, Protection, Reader, Shipment, Target,
+};
 use tokio::sync::oneshot;
 
 use super::memory::Thing;
@@ -23,9 +24,6 @@ use crate::report::Finding;
 const STEPS_AT_ONCE: usize = 64;
 /// So that progress shows, and little is read twice after an interruption.
 const BYTES_AT_ONCE: u64 = 64 << 20;
-
-/// In a dry run: a directory that would have been made.
-const UNMADE: Ino = Ino(0);
 
 const IN_USE: &str = "a program at this site is using it";
 const BESIDE_DATABASE: &str =
@@ -49,6 +47,8 @@ pub(super) struct Step {
     pub thing: Thing,
     /// What stands for it in the tree.
     pub subject: Option<Item>,
+    /// How it is to be afterwards, unless it is removed.
+    pub target: Target,
     pub calls: Vec<Call>,
     pub goods: Option<(Ino, Imported)>,
     /// Where it is made, or moved to.
@@ -63,9 +63,21 @@ pub(super) struct Step {
 
 impl Step {
     pub fn new(path: &Path, thing: &Thing) -> Self {
-        let (subject, calls, goods, named, saved, remark) = Default::default();
+        let (subject, target, calls, goods, named, saved, remark) = Default::default();
         let (path, thing, effect) = (path.to_owned(), thing.clone(), Effect::Changed);
-        Self { path, thing, subject, calls, goods, named, saved, effect, remark, is_within_removal: false }
+        Self {
+            path,
+            thing,
+            subject,
+            target,
+            calls,
+            goods,
+            named,
+            saved,
+            effect,
+            remark,
+            is_within_removal: false,
+        }
     }
 
     fn changes_tree(&self) -> bool {
@@ -79,7 +91,7 @@ impl Step {
 
 impl Pass {
     pub(super) fn lookup(&self, at: &At) -> Option<Item> {
-        self.site.view().tree().lookup(at.dir, &at.name).ok()
+        self.stage.view().tree().lookup(at.dir, &at.name).ok()
     }
 
     /// What stands for `thing` in the tree: its twin, wherever that is, or else its like at its place.
@@ -114,7 +126,7 @@ impl Pass {
             return Ok(false);
         };
         let Some(parent) = self.memory.get(*parent)? else { return Ok(false) };
-        let rows = self.site.view();
+        let rows = self.stage.view();
         let mut way =
             std::iter::successors(self.nearest_shown(parent)?.0, |dir| Some(rows.tree().locate(*dir)?.dir));
         Ok(way.any(|dir| dir == shown.ino))
@@ -123,7 +135,9 @@ impl Pass {
     /// The place for `thing` under its own name. The directories above it are made, if the tree lacks them.
     pub(super) fn make_way(&mut self, thing: &Thing, step: &mut Step) -> Result<At, Error> {
         let Some((parent, name)) = thing.place.clone() else { return self.make_way_for_top() };
-        let Some(parent) = self.memory.get(parent)? else { return Ok(At { dir: UNMADE, name }) };
+        let Some(parent) = self.memory.get(parent)? else {
+            return Err(io::Error::other("its directory was not brought over").into());
+        };
         let (mut dir, missing) = self.nearest_shown(parent)?;
         for mut above in missing {
             let at = match dir.and_then(|dir| within(dir, &above)) {
@@ -158,7 +172,7 @@ impl Pass {
 
     /// A side that another site has saved beside the source's version is not that, even once it is the only one left.
     fn twin(&self, thing: &Thing) -> Option<Item> {
-        let (rows, (object, name)) = (self.site.view(), thing.twin.as_ref()?);
+        let (rows, (object, name)) = (self.stage.view(), thing.twin.as_ref()?);
         let view = rows.tree();
         let sides = view.inodes_of(*object).into_iter().filter_map(|ino| view.stat(ino).ok());
         let is_made_from_it = |side: &Item| {
@@ -179,13 +193,13 @@ impl Pass {
         self.lookup(at).filter(|there| {
             (there.body == thing.body || matches!((&there.body, &thing.body), (Body::File(_), Body::File(_))))
                 && there.attrs.access_hash() == thing.attrs.access_hash()
-                && self.site.view().tree().locate(there.ino).is_some_and(|spelt| spelt.name == at.name)
+                && self.stage.view().tree().locate(there.ino).is_some_and(|spelt| spelt.name == at.name)
         })
     }
 
     /// The directory that the first `depth` names of the destination lead to.
-    fn destination(&self, depth: usize) -> Option<Item> {
-        let root = self.site.view().tree().stat(Ino::ROOT).ok()?;
+    pub(super) fn destination(&self, depth: usize) -> Option<Item> {
+        let root = self.stage.view().tree().stat(Ino::ROOT).ok()?;
         let mut names = self.mirror.to[..depth].iter().cloned();
         names
             .try_fold(root, |dir, name| self.lookup(&At { dir: dir.ino, name }))
@@ -205,9 +219,6 @@ impl Pass {
     }
 
     fn make_directory(&self, at: &At, attrs: &Attrs) -> Result<Ino, Error> {
-        if !self.applies() {
-            return Ok(UNMADE);
-        }
         let call = Call::Create {
             at: at.clone(),
             body: Body::Directory,
@@ -215,9 +226,14 @@ impl Pass {
             held_by: None,
             basis: None,
         };
-        let made = Handle::current().block_on(self.site.call(self.above.uid, call));
-        let made = made.map_err(|error| io::Error::other(format!("cannot make {}: {error}", at.name)))?;
-        Ok(made.map_or(UNMADE, |it| it.ino))
+        match self.stage.execute(Command::Call { uid: self.above.uid, call }) {
+            Ok(Reply::Item(made)) => Ok(made.ino),
+            Ok(_) => unreachable!("a creation is answered with what it has made"),
+            Err(Error::Refused(error)) => {
+                Err(io::Error::other(format!("cannot make {}: {error}", at.name)).into())
+            }
+            Err(other) => Err(other),
+        }
     }
 
     /// Takes a step now. Returns its thing as it is then remembered.
@@ -268,11 +284,10 @@ impl Pass {
 
     /// Either all of them make new things, or none does. After a failure each may be tried again.
     fn carry_out(&self, steps: &[Step]) -> Result<(), Error> {
-        if !self.applies() || !steps.iter().any(Step::changes_tree) {
+        if !steps.iter().any(Step::changes_tree) {
             return Ok(());
         }
-        let contents = Vec::from_iter(steps.iter().filter_map(|it| Some(it.saved.as_ref()?.content)));
-        Handle::current().block_on(self.site.secure_all(&contents, Purpose::Save))?;
+        self.stage.secure(steps.iter().flat_map(|it| &it.saved))?;
         if steps.iter().any(|step| self.would_join_a_database(step)) {
             return Err(io::Error::other(BESIDE_DATABASE).into());
         }
@@ -283,18 +298,16 @@ impl Pass {
         let mut plan = Plan { is_final: true, unlocked: self.files_at_rest(steps)?, ..Plan::default() };
         for Step { subject, calls, .. } in steps {
             plan.premises
-                .extend(subject.clone().and_then(|it| Some((self.site.view().tree().locate(it.ino)?, it))));
+                .extend(subject.clone().and_then(|it| Some((self.stage.view().tree().locate(it.ino)?, it))));
             plan.calls.extend_from_slice(calls);
         }
-        Handle::current()
-            .block_on(self.site.execute_remote(Command::CarryOut { uid: self.above.uid, plan }))?;
-        Ok(())
+        self.stage.execute(Command::CarryOut { uid: self.above.uid, plan }).map(drop)
     }
 
     fn load(&self, steps: &[Step]) -> Result<(), Error> {
         let goods = Vec::from_iter(steps.iter().flat_map(|step| &step.goods));
         let shipments = goods.chunk_by(|one, other| one.0 == other.0).map(|goods| {
-            let (rows, dir) = (self.site.view(), goods[0].0);
+            let (rows, dir) = (self.stage.view(), goods[0].0);
             let view = rows.tree();
             let way = Vec::from_iter(std::iter::successors(view.locate(dir), |at| view.locate(at.dir)));
             let protection = |at: &At| Some(Protection::of(&view.lookup(at.dir, &at.name).ok()?.attrs));
@@ -304,7 +317,7 @@ impl Pass {
         });
         let shipments = shipments.collect::<Option<_>>().ok_or(Refusal::Call(CallError::OtherDirectory))?;
         let command = Command::Import { owner: (self.above.uid, self.above.gid), shipments };
-        let Reply::Imported(outcomes) = Handle::current().block_on(self.site.execute_remote(command))? else {
+        let Reply::Imported(outcomes) = self.stage.execute(command)? else {
             unreachable!("an import is answered with its outcomes")
         };
         Ok(outcomes.into_iter().collect::<Result<(), _>>().map_err(Refusal::Call)?)
@@ -315,18 +328,20 @@ impl Pass {
         let Some(At { dir, name }) = named.as_ref().filter(|_| matches!(thing.body, Body::File(_))) else {
             return false;
         };
-        let directory = self.site.view().tree().stat(*dir);
+        let directory = self.stage.view().tree().stat(*dir);
         directory
             .is_ok_and(|it| self.is_of_open_database(&Place { parent: it.seen.object, name: name.clone() }))
     }
 
     /// Whether `place` is that of a database that has a log, or of a companion of one that has a log or is locked.
     fn is_of_open_database(&self, place: &Place) -> bool {
-        let rows = self.site.view();
+        let rows = self.stage.view();
         let view = rows.tree();
         let has_log = |place: &Place| {
             let logs = [Companion::Wal, Companion::Journal].map(|kind| view.companion_of(place, kind));
-            logs.iter().flatten().any(|log| crate::packer::may_be_log(&self.site, log))
+            logs.iter()
+                .flatten()
+                .any(|log| self.stage.is_real(log) && crate::packer::may_be_log(&self.stage.site, log))
         };
         has_log(place)
             || view.database_of(place).is_some_and(|(_, it)| view.is_locked(it.ino) || has_log(&it.place))
@@ -339,7 +354,7 @@ impl Pass {
             steps.iter().filter(|step| step.calls.iter().any(disturbs)).flat_map(|step| &step.subject);
         let files = Vec::from_iter(subjects.filter(|it| !it.body.is_directory()));
         let written = if files.is_empty() { HashSet::new() } else { self.being_written()? };
-        let rows = self.site.view();
+        let rows = self.stage.view();
         let view = rows.tree();
         let is_in_use = |file: &&Item| {
             written.contains(&file.ino)
@@ -359,7 +374,23 @@ impl Pass {
         answered.blocking_recv().map_err(|_| Error::Abandoned)
     }
 
+    /// How the tree differs from what `step`, which has been carried out, was to leave.
+    fn difference(&self, Step { subject, target, effect, .. }: &Step) -> Option<String> {
+        let (rows, ino) = (self.stage.view(), subject.as_ref().map(|it| it.ino));
+        let view = rows.tree();
+        match effect {
+            Effect::Removed => view.locate(ino?).map(|_| "it is still there".into()),
+            _ if ino.is_none() && target.at.is_none() => None,
+            _ => view.difference_from(target, ino),
+        }
+    }
+
     fn conclude(&mut self, step: Step) -> Result<Thing, Error> {
+        if let Some(difference) = step.changes_tree().then(|| self.difference(&step)).flatten() {
+            return Err(
+                io::Error::other(format!("it is not as the pass was to leave it: {difference}")).into()
+            );
+        }
         let (changes_tree, bytes, counts) = (step.changes_tree(), step.bytes(), &mut self.ledger.counts);
         let Step { path, mut thing, subject, named, effect, remark, is_within_removal, .. } = step;
         let (count, forecast) = match effect {
@@ -377,15 +408,19 @@ impl Pass {
         counts.bytes += if changes_tree { bytes } else { 0 };
         // A directory stands for all that comes or goes with it.
         let is_implied = match (effect, &thing.place) {
-            (Effect::Added, Some((parent, _))) => self.memory.get(*parent)?.is_none(),
+            (Effect::Added, Some((parent, _))) => self.added.contains(parent),
             _ => is_within_removal,
         };
-        let is_listed = changes_tree && (!self.applies() && !is_implied || effect == Effect::Conflict);
+        let is_rehearsal = self.stage.is_rehearsal();
+        self.added.extend(
+            (is_rehearsal && effect == Effect::Added && thing.body.is_directory()).then_some(thing.id),
+        );
+        let is_listed = changes_tree && (is_rehearsal && !is_implied || effect == Effect::Conflict);
         if let Some(remark) = remark.or(is_listed.then_some(forecast)) {
             self.note(&path, Finding::Remark(remark));
         }
         // A save that leaves a conflict copy takes the inode to another object.
-        let subject = subject.map(|it| self.site.view().tree().stat(it.ino).unwrap_or(it));
+        let subject = subject.map(|it| self.stage.view().tree().stat(it.ino).unwrap_or(it));
         let object = named.as_ref().and_then(|at| self.lookup(at)).or(subject).map(|it| it.seen.object);
         if let Some(object) = object {
             let name = named.map(|at| at.name).or(thing.twin.and_then(|(_, name)| name));

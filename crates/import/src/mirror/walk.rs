@@ -3,7 +3,7 @@
 //! Invariant: a name that is still there is still the same thing, whatever its inode. So a save by replacement is an edit,
 //! and a move goes only from a name that is now vacant to one that was. What is neither is removed, after all else.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::{OsStr, OsString};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
@@ -11,11 +11,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use hawser_model::{Body, Content, ContentId, Name, NameRules, Time};
+use hawser_model::{Body, Content, ContentId, Name, NameRules, ObjectId, Place, Time};
 use hawser_tree::Companion;
 
 use super::memory::{SourceInode, TOP, Thing};
 use super::steps::Effect;
+use super::tally::Trust;
 use super::{Mode, Pass};
 use crate::directory::{self, Bounds, Steady};
 use crate::handle::Handle;
@@ -32,9 +33,11 @@ const UNREAD: ContentId = ContentId([0; 32]);
 const OPEN_DATABASE: &str =
     "it is part of a database that is in use; close that at the source, or open and close it once";
 
+const NO_MEMORY: &str = "this node remembers no pass into this directory, so all that it lacks counts as new, and nothing is removed";
+
 pub(super) struct Source {
     top: Handle,
-    bounds: Bounds,
+    pub bounds: Bounds,
 }
 
 struct Walk<'a> {
@@ -43,7 +46,7 @@ struct Walk<'a> {
     rules: NameRules,
     unlisted: Vec<(PathBuf, Thing)>,
     /// What is no longer at its path.
-    missing: HashMap<u64, PathBuf>,
+    missing: BTreeMap<u64, PathBuf>,
     /// Those of the directory that is being read, by their names as the tree compares them.
     missing_here: HashMap<Vec<u8>, Thing>,
     /// Directories whose times are set at the end.
@@ -56,21 +59,27 @@ impl Source {
     }
 
     /// Follows no link.
-    fn reach(&self, path: &Path) -> io::Result<Handle> {
+    pub fn reach(&self, path: &Path) -> io::Result<Handle> {
         path.iter().try_fold(self.top.child(OsStr::new("."))?, |dir, name| dir.child(name))
     }
 }
 
 pub(super) fn walk(source: &Source, pass: &mut Pass) -> Result<(), Error> {
     let (unlisted, missing, missing_here, undated) = Default::default();
-    let rules = pass.site.view().tree().genesis().names;
+    let rules = pass.stage.view().tree().genesis().names;
     let mut walk = Walk { source, pass, rules, unlisted, missing, missing_here, undated };
     let (path, known) = (Path::new(""), walk.pass.memory.get(TOP)?);
     let top = Thing { id: TOP, ..walk.describe(path, None, &source.top)? };
     if known.as_ref().is_some_and(|it| identity(it) != identity(&top)) && walk.is_unfamiliar()? {
         return Err(Error::OtherSource);
     }
+    let destination = walk.pass.destination(walk.pass.mirror.to.len()).filter(|_| known.is_none());
+    if destination.is_some_and(|it| walk.pass.stage.view().tree().list_all(it.ino).next().is_some()) {
+        walk.pass.note(path, Finding::Remark(NO_MEMORY));
+    }
     walk.enter(path, top, known)?;
+    walk.pass.flush()?;
+    walk.pass.memory.follow_destination()?;
     while let Some((path, directory)) = walk.unlisted.pop() {
         let outcome = walk.list(&path, &directory);
         walk.pass.excuse(&path, outcome)?;
@@ -89,7 +98,7 @@ pub(super) fn walk(source: &Source, pass: &mut Pass) -> Result<(), Error> {
 
 impl Walk<'_> {
     fn list(&mut self, path: &Path, directory: &Thing) -> Result<(), Error> {
-        if self.pass.applies() && self.pass.memory.get(directory.id)?.is_none() {
+        if self.pass.memory.get(directory.id)?.is_none() {
             self.pass.flush()?;
             if self.pass.memory.get(directory.id)?.is_none() {
                 return Ok(());
@@ -100,8 +109,8 @@ impl Walk<'_> {
         if (again.inode.number, &again.attrs) != (directory.inode.number, &directory.attrs) {
             return Err(io::Error::other("it changed while it was read").into());
         }
-        let names: HashSet<OsString> = directory::names(&handle)?;
-        let in_use = open_databases(&handle, &names);
+        // In order, so that a pass takes the steps of its rehearsal.
+        let names: BTreeSet<OsString> = directory::names(&handle)?;
         self.missing_here.clear();
         for known in self.pass.memory.within(directory.id)? {
             if let Some(name) = os_name(&known).filter(|name| !names.contains(*name)) {
@@ -111,17 +120,19 @@ impl Walk<'_> {
         }
         for (count, name) in names.iter().enumerate() {
             let path = path.join(name);
-            let outcome = match in_use.contains(name) {
-                true => Err(io::Error::other(OPEN_DATABASE).into()),
-                false => self.visit(&path, directory.id, &handle, name),
-            };
+            let outcome = self.visit(&path, directory.id, &handle, name);
             self.pass.excuse(&path, outcome)?;
             if count % 256 == 0 {
                 self.pass.show_progress()?;
             }
         }
-        if self.pass.mirror.mode == Mode::Compare || self.pass.has_forgotten {
-            self.pass.list_surplus(path, directory, &names)?;
+        if self.pass.trust != Trust::Sound
+            && self.pass.mirror.mode != Mode::Compare
+            && let Some(shown) = self.pass.shown(directory)?
+        {
+            let known = self.pass.memory.within(directory.id)?;
+            let known = BTreeSet::from_iter(known.iter().filter_map(os_name));
+            self.pass.list_surplus(path, shown.ino, |name| names.contains(name) || known.contains(name));
         }
         Ok(())
     }
@@ -130,18 +141,23 @@ impl Walk<'_> {
         let handle = directory.child(name)?;
         self.source.bounds.check(&handle).map_err(io::Error::other)?;
         let name = Name::new(name.as_bytes()).map_err(io::Error::other)?;
+        if handle.stat.is_file() && is_of_open_database(directory, &name) {
+            return Err(io::Error::other(OPEN_DATABASE).into());
+        }
         let mut known = self.pass.memory.named(parent, &name)?;
         let mut thing = self.describe(path, Some((parent, name)), &handle)?;
         if let Some(other) = known.take_if(|known| !may_go_on_as(known, &thing)) {
             self.pass.remove(path, other.id)?;
             self.pass.flush()?;
-            if self.pass.memory.get(other.id)?.is_some() && self.pass.applies() {
+            if self.pass.memory.get(other.id)?.is_some() {
                 return Err(io::Error::other("what had its name could not be removed").into());
             }
         } else if known.is_none() {
             known = self.former_self(&thing, &handle)?.or_else(|| self.other_spelling(&thing));
             if let Some(known) = &mut known {
                 self.pass.moved.insert(known.id);
+                // What is not shown could not be moved.
+                self.pass.bring_back_if_lost(path, known, &handle)?;
                 if self.pass.follow_move(path, known, &thing, &handle)? {
                     return Ok(());
                 }
@@ -275,20 +291,20 @@ pub(super) fn os_name(thing: &Thing) -> Option<&OsStr> {
     thing.place.as_ref().map(|(_, name)| OsStr::from_bytes(name.as_bytes()))
 }
 
-/// The databases that have a log, and all their companions. Copied at different moments, they would not fit together.
-fn open_databases(directory: &Handle, names: &HashSet<OsString>) -> HashSet<OsString> {
-    let database_of = |name: &OsString| {
-        Some(OsStr::from_bytes(Companion::of(&Name::new(name.as_bytes()).ok()?)?.1.as_bytes()).to_owned())
-    };
-    let is_log = |name: &OsString| {
+/// Whether `name` is a database that has a log, or one of its companions. Copied at different moments, they would not fit together.
+///
+/// Ask after the file's times have been taken. A transaction that begins later changes them, and so fails the reading.
+fn is_of_open_database(directory: &Handle, name: &Name) -> bool {
+    let is_log = |name: &OsStr| {
         let mut start = [0; 4];
         let log = directory.child(name).ok().filter(|it| it.stat.is_file());
         log.is_some_and(|log| Steady::open(&log).and_then(|mut it| it.read_exact(&mut start)).is_ok())
             && LOG_MAGIC.contains(&start)
     };
-    let mut in_use: HashSet<_> =
-        names.iter().filter_map(|it| database_of(it).filter(|_| is_log(it))).collect();
-    let companions = names.iter().filter(|it| database_of(it).is_some_and(|it| in_use.contains(&it)));
-    in_use.extend(Vec::from_iter(companions.cloned()));
-    in_use
+    let has_log = |name: Name| {
+        let database = Place { parent: ObjectId::ROOT, name };
+        let logs = [Companion::Wal, Companion::Journal].map(|kind| kind.place_beside(&database));
+        logs.iter().flatten().any(|log| is_log(OsStr::from_bytes(log.name.as_bytes())))
+    };
+    has_log(name.clone()) || Companion::of(name).is_some_and(|(_, database)| has_log(database))
 }

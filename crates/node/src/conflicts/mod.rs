@@ -92,7 +92,11 @@ impl Node {
     }
 
     pub(crate) async fn carry_out(&self, caller: &Caller, plan: Plan) -> Result<(), String> {
-        match self.site.execute(Command::CarryOut { uid: caller.uid, plan }).await {
+        match self
+            .site
+            .execute(hawser_site::with_planted_fault(Command::CarryOut { uid: caller.uid, plan }))
+            .await
+        {
             Ok(_) => Ok(()),
             Err(Refusal::Call(CallError::Changed | CallError::Exists | CallError::NotFound)) => {
                 Err("somebody changed it at the same moment\nhint: look again, and repeat the command".into())

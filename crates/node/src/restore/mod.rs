@@ -8,6 +8,7 @@
 
 mod bytes;
 mod choice;
+mod comparison;
 mod steps;
 pub(crate) mod to_time;
 
@@ -17,7 +18,7 @@ use std::time::{Duration, SystemTime};
 use hawser_content::Purpose;
 use hawser_model::{Action, AttrChange, Attrs, Body, Entry, Lamport, Name, ObjectId, Special, Time};
 use hawser_tree::{
-    At, Call, Companion, Imported, Ino, Item, PastVersion, Plan, Remains, UNFINISHED_XATTR, View,
+    At, Call, Companion, Imported, Ino, Item, PastVersion, Plan, Remains, Target, UNFINISHED_XATTR, View,
 };
 use hawser_wan::Waiting;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,7 @@ use tokio::task::block_in_place;
 use self::choice::{
     Contents, Line, contents, date_of, directories, goods, holder, is_directory, is_remake, names_beside,
 };
+use self::comparison::Goal;
 use crate::RestoreReport;
 use crate::access::Caller;
 use crate::history::Spot;
@@ -69,17 +71,19 @@ struct Restorer<'a> {
     report: RestoreReport,
     /// The directories that it or an interrupted one has made, with the times that they are to have once they are filled.
     dates: BTreeMap<Ino, Time>,
+    /// What the steps that it has taken were to achieve.
+    goals: Vec<(Vec<Name>, Goal)>,
 }
 
 /// A shown directory that is to be filled.
-struct Target {
+struct Destination {
     dir: Item,
     path: Vec<Name>,
     /// The deleted directories that it stands for.
     predecessors: Vec<ObjectId>,
 }
 
-impl Target {
+impl Destination {
     fn path_of(&self, name: &Name) -> Vec<Name> {
         [&self.path[..], std::slice::from_ref(name)].concat()
     }
@@ -109,8 +113,10 @@ impl Node {
             self.wan.await_logged(|_| true).await;
         }
         let report = RestoreReport { path: spell(path), ..RestoreReport::default() };
-        let mut restorer = Restorer { node: self, caller, progress, report, dates: BTreeMap::new() };
+        let mut restorer =
+            Restorer { node: self, caller, progress, report, dates: BTreeMap::new(), goals: Vec::new() };
         let outcome = restorer.run(path, what).await.and(restorer.set_dates().await);
+        restorer.compare();
         outcome.map(|()| restorer.report).map_err(|error| format!("{}: {error}", spell(path)))
     }
 }
@@ -138,7 +144,7 @@ impl Restorer<'_> {
                 // It stays out of a directory that merely has the name of the one that it was deleted from.
                 let parent = parent.filter(|it| shown.is_none() || it.path != path[..path.len() - 1]);
                 let Some(parent) = parent else {
-                    return self.replace(spot, past).await;
+                    return self.replace(path, spot, past).await;
                 };
                 let (PastVersion { version, attrs, .. }, name) = (past, path[path.len() - 1].clone());
                 let had = attrs.clone();
@@ -176,10 +182,12 @@ impl Restorer<'_> {
             (Some(since), _) => {
                 let seconds =
                     Time::from(SystemTime::now()).parts().0.saturating_sub_unsigned(since.as_secs());
+                // What came before this clock was put forward is dated that much too early.
+                let heard = self.node.clock.lock().earliest_within(since);
                 Line::Moment {
                     seconds,
-                    news: block_in_place(|| self.node.site.view().log().deletes_since(seconds)),
-                    held: block_in_place(|| self.node.site.view().log().held_before_states(seconds)),
+                    news: block_in_place(|| self.node.site.view().log().deletes_since(heard)),
+                    held: block_in_place(|| self.node.site.view().log().held_before_states(heard)),
                 }
             }
             (None, Some(last)) => self.read(|view| {
@@ -192,7 +200,8 @@ impl Restorer<'_> {
             }
         };
         if let (Some(dir), Some(_)) = (spot.shown_dir(), since) {
-            Target { dir: dir.clone(), path: path.to_vec(), predecessors: Vec::new() }.add_to(&mut targets);
+            Destination { dir: dir.clone(), path: path.to_vec(), predecessors: Vec::new() }
+                .add_to(&mut targets);
         }
         for old in removed {
             if targets.is_empty() || line.admits(old) {
@@ -206,6 +215,7 @@ impl Restorer<'_> {
     /// Saves an old version over the one shown.
     async fn replace(
         &mut self,
+        path: &[Name],
         spot: &Spot,
         PastVersion { version, attrs, .. }: PastVersion,
     ) -> Result<(), String> {
@@ -236,6 +246,8 @@ impl Restorer<'_> {
         };
         let in_place = is_as_private && claim.as_ref().is_none_or(Option::is_some);
         let mut is_altered = false;
+        let mut target =
+            Target { at: Some(at.clone()), body: Some(version.body.clone()), ..Target::default() };
         if let (Body::File(_), Body::File(content), true) = (&shown.body, &version.body, in_place) {
             let changes = self.changes_with_bytes(&shown.attrs, &attrs);
             plan.calls.push(Call::overwrite(shown.ino, *content, mtime));
@@ -252,6 +264,7 @@ impl Restorer<'_> {
             let thing = Imported { name: at.name.clone(), body: version.body.clone(), mtime, attrs };
             let thing = self.as_callers(&dir, thing)?;
             is_altered = !thing.attrs.same_access(&shown.attrs);
+            target = Target::exactly(at.dir, thing.clone());
             plan.goods.push((at.dir, thing));
             plan.calls.push(Call::Unlink(at, None));
         }
@@ -260,6 +273,7 @@ impl Restorer<'_> {
         }
         let _pin = self.recall(&version.body).await?;
         self.secure_and_carry_out(plan, [&version.body]).await?;
+        self.goals.push((path.to_vec(), Goal::Is(target)));
         self.report.restored += 1;
         self.report.altered.extend(is_altered.then(|| self.report.path.clone()));
         Ok(())
@@ -312,7 +326,12 @@ impl Restorer<'_> {
     }
 
     /// Brings back the deleted directories above `thing`, which is at the end of `trail`, and returns the one to put it in.
-    async fn make_way(&mut self, trail: &[Spot], path: &[Name], thing: &Remains) -> Result<Target, String> {
+    async fn make_way(
+        &mut self,
+        trail: &[Spot],
+        path: &[Name],
+        thing: &Remains,
+    ) -> Result<Destination, String> {
         let (mut depth, mut parent, mut missing) = (path.len() - 1, thing.branch.place.parent, Vec::new());
         while let Some(old) = trail[depth].deleted.iter().find(|it| it.seen.object == parent) {
             (depth, parent) = (depth - 1, old.branch.place.parent);
@@ -320,7 +339,7 @@ impl Restorer<'_> {
         }
         let dir =
             trail[depth].shown_dir().expect("a trail passes only shown and deleted directories").clone();
-        let mut target = Target { dir, path: path[..depth].to_vec(), predecessors: Vec::new() };
+        let mut target = Destination { dir, path: path[..depth].to_vec(), predecessors: Vec::new() };
         for old in missing.into_iter().rev() {
             target = self.enter(&target, old).await?;
         }
@@ -328,7 +347,7 @@ impl Restorer<'_> {
     }
 
     /// Finds or makes the directory that is to stand for `old`. If something else has its name, it goes beside that.
-    async fn enter(&mut self, parent: &Target, old: &Remains) -> Result<Target, String> {
+    async fn enter(&mut self, parent: &Destination, old: &Remains) -> Result<Destination, String> {
         let attrs = &old.branch.attrs;
         let as_restored = self.caller.nearest_attrs(attrs, true, &parent.dir.attrs);
         let fits = |item: &Item| {
@@ -359,14 +378,15 @@ impl Restorer<'_> {
                         |view: &View| is_remake(view, &dir, old).then(|| (dir.ino, date_of(view, old)));
                     self.dates.extend(self.read(date));
                 }
-                return Ok(Target { dir, path, predecessors: vec![old.seen.object] });
+                self.hand_on_quota(old.seen.object, dir.ino, &path).await?;
+                return Ok(Destination { dir, path, predecessors: vec![old.seen.object] });
             }
         }
         Err("its name is in use by something with other rights".into())
     }
 
     /// Puts back all beneath these directories that was deleted after `line`.
-    async fn refill(&mut self, mut pending: Vec<Target>, line: &Line) -> Result<(), String> {
+    async fn refill(&mut self, mut pending: Vec<Destination>, line: &Line) -> Result<(), String> {
         while let Some(target) = pending.pop() {
             let Contents { files, deleted_dirs, shown_dirs, left_out, has_hidden } =
                 self.read(|view| contents(self.caller, view, &target.dir, &target.predecessors, line));
@@ -391,7 +411,7 @@ impl Restorer<'_> {
             }
             let mut inner = BTreeMap::new();
             for (name, dir) in shown_dirs {
-                Target { dir, path: target.path_of(&name), predecessors: Vec::new() }.add_to(&mut inner);
+                Destination { dir, path: target.path_of(&name), predecessors: Vec::new() }.add_to(&mut inner);
             }
             for old in deleted_dirs {
                 match self.enter(&target, &old).await {
@@ -407,7 +427,7 @@ impl Restorer<'_> {
     /// Makes those of `things` that it can, and says why not for each of the others. Each comes with the attributes that it had.
     async fn make(
         &mut self,
-        target: &Target,
+        target: &Destination,
         things: Vec<(Imported, &Attrs)>,
     ) -> Result<Vec<(Name, String)>, String> {
         let (dir, mut altered) = (&target.dir, Vec::new());
@@ -434,13 +454,29 @@ impl Restorer<'_> {
         let at: Option<At> = self.read(|view| view.locate(dir.ino));
         plan.premises.extend(at.map(|at| (at, dir.clone())));
         let bodies: Vec<Body> = plan.goods.iter().map(|(_, thing)| thing.body.clone()).collect();
+        let goal = |(dir, thing): &(Ino, Imported)| {
+            (target.path_of(&thing.name), Goal::Is(Target::exactly(*dir, thing.clone())))
+        };
+        let goals = Vec::from_iter(plan.goods.iter().map(goal));
         if !bodies.is_empty() {
             self.secure_and_carry_out(plan, &bodies).await?;
         }
+        self.goals.extend(goals);
         self.report.restored += bodies.len() as u64;
         self.report.altered.extend(altered);
         self.report.altered.truncate(MAX_EXCUSES);
         Ok(excuses)
+    }
+
+    /// Has the quota of the deleted `folder`, if it has one, follow `dir` from now on.
+    async fn hand_on_quota(&mut self, folder: ObjectId, dir: Ino, path: &[Name]) -> Result<(), String> {
+        if self.read(|view| view.has_quota_by_place(folder)) {
+            self.node
+                .carry_out(self.caller, Plan { restored: Some((folder, dir)), ..Plan::default() })
+                .await?;
+            self.goals.push((path.to_vec(), Goal::HasQuotaOf(folder, dir)));
+        }
+        Ok(())
     }
 
     async fn set_dates(&self) -> Result<(), String> {

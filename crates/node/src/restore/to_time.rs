@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 
+use super::comparison::Goal;
 use super::steps::{Batch, Progress, Step, at_rest};
 use super::{FILES_AT_ONCE, Restorer, WRITING};
 use crate::RestoreReport;
@@ -104,13 +105,15 @@ impl Node {
 
         let report =
             RestoreReport { path: spell(wish.to.as_deref().unwrap_or(path)), ..RestoreReport::default() };
-        let mut restorer = Restorer { node: self, caller, progress, report, dates: Default::default() };
+        let mut restorer =
+            Restorer { node: self, caller, progress, report, dates: Default::default(), goals: Vec::new() };
         route.left_out.iter().for_each(|(path, excuse)| restorer.leave_out(path, &excuse.to_string()));
         open.iter().for_each(|path| restorer.leave_out(path, WRITING));
         if wish.confirmed {
             // Its own changes must be of a later second than all before them, so that they can be undone alone.
             tokio::time::sleep(Duration::from_secs(1) - Duration::from_nanos(began.parts().1.into())).await;
             restorer.follow(&route).await?;
+            restorer.compare();
         }
         let undo = (restorer.report.restored > 0 && wish.to.is_none()).then(|| Undo {
             path: spell(extent(&route)),
@@ -227,6 +230,11 @@ impl Restorer<'_> {
                 (count, Err(_)) => alone_until = done + count,
             }
         }
+        for (folder, remake, path) in &route.remakes {
+            if let Some(dir) = progress.find(*remake) {
+                self.hand_on_quota(*folder, dir, path).await?;
+            }
+        }
         self.set_dates().await
     }
 
@@ -277,7 +285,16 @@ impl Restorer<'_> {
     fn note_taken(&mut self, view: &View, step: Step, progress: &mut Progress) {
         self.report.restored += 1;
         step.subject().map(|item| progress.leaving.remove(&item.ino));
-        let Step::Put(index, put) = step else { return };
+        let (index, put) = match step {
+            Step::Put(index, put) => (index, put),
+            Step::Remove(removal) => {
+                return self.goals.push((removal.path.clone(), Goal::Gone(removal.item.ino)));
+            }
+        };
+        // The top of the tree has no name to be found by.
+        let goal =
+            progress.find(put.folder).filter(|_| !put.path.is_empty()).map(|dir| self.goal_of(dir, put));
+        self.goals.extend(goal.map(|goal| (put.path.clone(), goal)));
         if put.is_beside {
             self.note_other_name(&put.path);
         }

@@ -5,7 +5,7 @@ mod planner;
 
 use std::collections::HashSet;
 
-use hawser_model::{Barriers, Body, Name, Place};
+use hawser_model::{Barriers, Body, Name, ObjectId, Place};
 use hawser_tree::{Imported, Ino, Item};
 
 /// The name that something has while it is in the way of another step, until its own.
@@ -104,6 +104,8 @@ pub struct Route {
     pub puts: Vec<Put>,
     /// Then these, in order.
     pub removals: Vec<Removal>,
+    /// The deleted directories that come back in place, each with what stands for it.
+    pub remakes: Vec<(ObjectId, Folder, Vec<Name>)>,
     /// What it cannot do.
     pub left_out: Vec<(Vec<Name>, Excuse)>,
 }

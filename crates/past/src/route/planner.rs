@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use hawser_model::{Attrs, Barriers, Body, Name, ObjectId, Seen, Time};
+use hawser_model::{Attrs, Barriers, Body, Name, ObjectId, Place, Seen, Time};
 use hawser_tree::{Companion, Imported, Ino, Item, MAX_DEPTH, Reader, View, attributed_name};
 
 use super::databases::Databases;
@@ -34,6 +34,8 @@ struct Planner<'a> {
     folders: HashMap<ObjectId, Option<Folder>>,
     /// The names that have been given out, and to what.
     taken: HashMap<(Folder, Vec<u8>), (Body, Attrs, Folder)>,
+    /// The names of that time whose holders are left out. A lesser claim does not get them, so that a later run can.
+    reserved: HashMap<(ObjectId, Vec<u8>), Vec<Line>>,
     /// The attributes and the parent that those directories are to have.
     placed: HashMap<Folder, (Attrs, Option<Folder>)>,
     /// What is to be moved, and so frees its name.
@@ -80,6 +82,13 @@ impl<'a> Rewind<'a> {
         planner.put_all(directories);
         planner.pass_over_equals(&mut files);
         planner.put_all(files);
+        for (id, folder) in
+            planner.folders.clone().into_iter().filter(|(id, _)| self.shown((*id, 0)).is_none())
+        {
+            let remake =
+                folder.zip(planner.whereabouts(id)).map(|(folder, it)| (id, folder, it.path.clone()));
+            planner.route.remakes.extend(remake);
+        }
         planner.finish()
     }
 
@@ -204,6 +213,7 @@ impl<'a> Planner<'a> {
             dirs,
             folders,
             taken,
+            reserved: HashMap::new(),
             placed,
             leaving,
             surplus,
@@ -289,10 +299,12 @@ impl<'a> Planner<'a> {
             && self.opens_up(now.place.parent, state.place.parent)
             && (takes_work_along || shown.as_ref().is_some_and(|it| rewind.has_work_in_hand(it, in_use)))
         {
+            self.reserve(line, &state);
             return self.leave_out(path, Excuse::Exposed);
         }
         let is_settled = shown.as_ref().map_or(!now.exists, |it| it.body == now.version.body);
         if !is_settled && !branch.is_missing() {
+            self.reserve(line, &state);
             return self.leave_out(path, Excuse::Unsettled);
         }
         self.route.left_out.extend(doubt.map(|(_, excuse)| (path.clone(), excuse)));
@@ -317,6 +329,18 @@ impl<'a> Planner<'a> {
             is_heir.then_some(Wanted { line, state, path, shown: Some(item) })
         };
         copies.into_iter().filter_map(as_wanted).collect()
+    }
+
+    fn reserve(&mut self, line: Line, State { exists, place, .. }: &State) {
+        if *exists {
+            self.reserved.entry(self.key(place.parent, &place.name)).or_default().push(line);
+        }
+    }
+
+    /// Whether `line` was a conflict copy of something that is left out.
+    fn is_outranked(&self, line: Line, place: &Place) -> bool {
+        let mut rivals = self.reserved.get(&self.key(place.parent, &place.name)).into_iter().flatten();
+        rivals.any(|rival| self.rewind.rank(*rival) < self.rewind.rank(line))
     }
 
     fn frees_its_name(&self, ino: Ino) -> bool {
@@ -423,6 +447,7 @@ impl<'a> Planner<'a> {
         };
         let has_bytes = item.as_ref().is_some_and(|it| it.body == version.body);
         if !has_bytes && !self.may_have(&wanted) {
+            self.reserve(wanted.line, &wanted.state);
             return self.leave_out(wanted.path, Excuse::Denied);
         }
         let own = item.as_ref().map_or(Folder::Made(self.route.puts.len()), |it| Folder::Shown(it.ino));
@@ -529,11 +554,13 @@ impl<'a> Planner<'a> {
         let is_in_place = |it: &&Item| {
             it.place == *place || it.place.parent == place.parent && pinned_from.as_ref() == Some(&place.name)
         };
+        let is_outranked = self.is_outranked(*line, place);
         // A conflict copy stays one, unless the name can be had.
         let is_heir = |it: &Item| {
             let has_got_it = |taken: &(_, _, Folder)| taken.2 == Folder::Shown(it.ino);
             self.view.locate(it.ino).is_some_and(|at| at.name != place.name)
                 && it.is_copy
+                && !is_outranked
                 && (self.is_to_be_had(folder, &place.name)
                     || self.taken.get(&self.key(folder, &place.name)).is_some_and(has_got_it))
         };
@@ -557,7 +584,7 @@ impl<'a> Planner<'a> {
                 Time::from_parts(version.by.seconds.clamp(0, 1 << 35) + later, 0),
             )
         });
-        for name in std::iter::once(place.name.clone()).chain(beside) {
+        for name in (!is_outranked).then(|| place.name.clone()).into_iter().chain(beside) {
             match self.taken.get(&self.key(folder, &name)) {
                 Some((body, other, own)) if shown.is_none() && is_twin(body, other) => {
                     return Seat::Shared(*own);
@@ -591,7 +618,7 @@ impl<'a> Planner<'a> {
         new.same_access(old) || new.uid == self.reader.uid && new.acl().is_none() && is_no_wider
     }
 
-    fn key(&self, folder: Folder, name: &Name) -> (Folder, Vec<u8>) {
+    fn key<D>(&self, folder: D, name: &Name) -> (D, Vec<u8>) {
         (folder, self.view.genesis().names.key(name.as_bytes()).into_owned())
     }
 

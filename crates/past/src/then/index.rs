@@ -1,12 +1,13 @@
-//! What the tree's rows do not say of the past: moves, changes of attributes, and when anything changed.
+//! What the tree's rows do not say of the past: moves, changes of attributes, and when anything reached this site.
 //!
 //! Invariant: it has all of those from [`Index::earliest`] on, up to the last update. It reads each entry of the log once,
 //! so that to look one name up at sixty times, as Windows does, reads the log not at all.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
+use std::ops::RangeBounds;
 
-use hawser_model::{Action, Entry, EntryId, Name, NameRules, ObjectId, Time};
+use hawser_model::{Action, Entry, EntryId, Lamport, Name, NameRules, ObjectId, SiteId, Time};
 use hawser_replica::{Log, Vector};
 use hawser_tree::{Stamp, View};
 
@@ -38,6 +39,9 @@ struct Mention {
 pub struct Index {
     read: Vector,
     mentions: HashMap<ObjectId, Vec<Mention>>,
+    /// When other sites' entries came. By a site and the first timestamp of a run that came in one second: its last, and that second.
+    arrivals: BTreeMap<(SiteId, Lamport), (Lamport, i64)>,
+    /// Of mentions and arrivals.
     count: usize,
     /// What has been moved from or to each name, by directory and the name's hash.
     passers: BTreeMap<(ObjectId, u64), BTreeSet<ObjectId>>,
@@ -56,14 +60,43 @@ pub struct Index {
 impl Index {
     /// Takes in the entries that are new.
     pub fn update(&mut self, log: &Log, view: &View, now: Time) {
-        for (entry, time) in log.entries_beyond(&self.read.clone(), now) {
-            self.add(&entry, time.parts().0, view.genesis().names);
+        for (entry, time, arrived) in log.entries_beyond(&self.read.clone(), now) {
+            let second = match arrived {
+                Some(second) if entry.id.origin.site != view.site() => self.note_arrival(&entry, second),
+                _ => time.parts().0,
+            };
+            // It came with a whole state, so nothing says what this site showed before.
+            if arrived.is_none() {
+                self.complete_from = self.complete_from.max(second);
+            }
+            self.add(&entry, second, view.genesis().names);
         }
         self.read = log.held();
-        if std::mem::replace(&mut self.truncated, log.truncated().csn) != self.truncated {
-            let reach = log.reaches_back_to().map(|time| time.parts().0);
-            self.complete_from = self.complete_from.max(reach.unwrap_or(0));
+        self.complete_from = self.complete_from.max(log.last_state_arrived().unwrap_or(0));
+        if std::mem::replace(&mut self.truncated, log.truncated().csn) != self.truncated
+            && let Some(first) = log.first_after_truncation()
+        {
+            let by = Stamp { site: first.id.origin.site, uid: first.uid, seconds: first.time().parts().0 };
+            self.complete_from = self.complete_from.max(self.second_here(by, first.lamport));
         }
+    }
+
+    fn note_arrival(&mut self, entry: &Entry, second: i64) -> i64 {
+        let site = entry.id.origin.site;
+        match self.arrivals.range_mut((site, Lamport(0))..(site, entry.lamport)).next_back() {
+            Some((_, (last, came))) if *came == second => *last = entry.lamport.max(*last),
+            _ => {
+                self.arrivals.insert((site, entry.lamport), (entry.lamport, second));
+                self.count += 1;
+            }
+        }
+        second
+    }
+
+    /// When a change was made at this site, or came to it.
+    pub(super) fn second_here(&self, by: Stamp, lamport: Lamport) -> i64 {
+        let run = self.arrivals.range((by.site, Lamport(0))..=(by.site, lamport)).next_back();
+        run.filter(|(_, (last, _))| lamport <= *last).map_or(by.seconds, |(_, (_, came))| *came)
     }
 
     fn add(&mut self, entry: &Entry, second: i64, rules: NameRules) {
@@ -101,12 +134,14 @@ impl Index {
 
     fn drop_older_half(&mut self) {
         let mut seconds = Vec::from_iter(self.mentions.values().flatten().map(|it| it.second));
+        seconds.extend(self.arrivals.values().map(|(_, came)| *came));
         let middle = *seconds.select_nth_unstable(self.count / 2).1;
         self.mentions.values_mut().for_each(|mentions| mentions.retain(|it| it.second > middle));
         self.mentions.retain(|_, mentions| !mentions.is_empty());
         self.passers.values_mut().for_each(|objects| objects.retain(|it| self.mentions.contains_key(it)));
         self.passers.retain(|_, objects| !objects.is_empty());
-        self.count = self.mentions.values().map(Vec::len).sum();
+        self.arrivals.retain(|_, (_, came)| *came > middle);
+        self.count = self.mentions.values().map(Vec::len).sum::<usize>() + self.arrivals.len();
         self.complete_from = self.complete_from.max(middle);
     }
 
@@ -133,8 +168,8 @@ impl Index {
         self.passers.range(range).flat_map(|(_, objects)| objects).copied().collect()
     }
 
-    /// An object's moves and changes of attributes after `second`, newest first.
-    pub(super) fn changes_after(&self, log: &Log, object: ObjectId, second: i64) -> Vec<Change> {
+    /// An object's moves and changes of attributes that were made or came here in these `seconds`, newest first.
+    pub(super) fn changes(&self, log: &Log, object: ObjectId, seconds: impl RangeBounds<i64>) -> Vec<Change> {
         let read = |mention: &Mention| {
             let entry = log.entry(mention.entry)?;
             Some(Change {
@@ -144,8 +179,9 @@ impl Index {
                 what: What::of(log, &entry, mention.op)?,
             })
         };
-        let later = self.mentions.get(&object).into_iter().flatten().filter(|it| it.second > second);
-        let mut changes = Vec::from_iter(later.filter_map(read));
+        let within =
+            self.mentions.get(&object).into_iter().flatten().filter(|it| seconds.contains(&it.second));
+        let mut changes = Vec::from_iter(within.filter_map(read));
         changes.sort_unstable_by_key(|change| std::cmp::Reverse(change.order));
         changes
     }

@@ -1,4 +1,4 @@
-//! The tree as it was at one second, a name or a directory at a time.
+//! The tree as this site had it at one second, a name or a directory at a time.
 //!
 //! Invariant: a reader needs each right both then and now. If `bids` was open on Monday and is closed today, or the other way
 //! round, Monday's `bids` is closed.
@@ -24,7 +24,7 @@ const FROM: &[u8] = b" (from ";
 const READ: u16 = 0o4;
 const SEARCH: u16 = 0o1;
 
-/// The tree at the end of one second, by the clocks of the sites that changed it.
+/// The tree at the end of one second, by this site's clock. Another site's change counts from when it came here.
 pub struct Then<'a> {
     /// The present.
     pub view: &'a View<'a>,
@@ -120,9 +120,20 @@ impl Then<'_> {
         let (rules, mut found) = (self.view.genesis().names, Vec::new());
         for id in BTreeSet::from_iter(dir.objects().flat_map(|dir| self.candidates(dir, name))) {
             let Some(object) = self.view.object(id) else { continue };
-            found.extend(
-                (0..object.branches.len()).filter_map(|at| Some((at, self.as_it_was(id, &object, at)?))),
-            );
+            let sides =
+                (0..object.branches.len()).filter_map(|at| Some((at, self.as_it_was(id, &object, at)?)));
+            let sides = Vec::from_iter(sides);
+            // A save that has since become a conflict copy had simply replaced its base.
+            let position = |it: &Former| {
+                Some(self.view.find(&object, Seen { object: id, version: it.version.id })?.position())
+            };
+            let is_replaced = |(at, base): &(usize, Former)| {
+                let mut others = sides.iter().filter(|(other, _)| other != at);
+                others.any(|(_, it)| {
+                    position(it).zip(position(base)).is_some_and(|(it, base)| object.descends(it, base))
+                })
+            };
+            found.extend(sides.iter().filter(|side| !is_replaced(side)).cloned());
         }
         found.retain(|(_, Former { place, .. })| {
             dir.objects().any(|it| it == place.parent)
@@ -182,41 +193,63 @@ impl Then<'_> {
         all
     }
 
+    fn was_in(&self, id: ObjectId, dir: ObjectId) -> bool {
+        let Some(object) = self.view.object(id) else { return false };
+        let sides = (0..object.branches.len()).filter(|at| object.branches[*at].place.parent == dir);
+        sides.into_iter().any(|at| self.as_it_was(id, &object, at).is_some_and(|it| it.place.parent == dir))
+    }
+
     /// `None` if that branch had yet to be made, or had been deleted.
     fn as_it_was(&self, id: ObjectId, object: &Object, at: usize) -> Option<Former> {
         let (view, branch) = (self.view, &object.branches[at]);
-        let is_kept_for_contents = || object.is_directory() && !view.inodes_of(id).is_empty();
-        if branch.removal().is_some_and(|it| it.by.seconds <= self.second) && !is_kept_for_contents() {
-            return None;
-        }
+        let had_come = |by, lamport| self.index.second_here(by, lamport) <= self.second;
         let mut rewound = Rewound::new(branch);
-        if branch.head.by.seconds > self.second && id != ObjectId::ROOT {
+        if !had_come(branch.head.by, branch.head.lamport) && id != ObjectId::ROOT {
             let older = view.superseded(id).filter_map(|seen| view.find(object, seen));
-            let older = older.filter(|it| it.branch == at && it.version.by.seconds <= self.second);
+            let older = older.filter(|it| it.branch == at && had_come(it.version.by, it.version.lamport));
             let old = older.max_by_key(|it| it.version.depth)?;
             (rewound.state.attrs, rewound.state.version) = (object.attrs_of(&old), old.version);
+        }
+        // A save that came later may have undone the delete.
+        let is_deleted = branch
+            .dismissed
+            .is_some_and(|it| it.depth >= rewound.state.version.depth && had_come(it.by, it.lamport));
+        if is_deleted && (!object.is_directory() || view.inodes_of(id).is_empty()) {
+            return None;
         }
         // A move is undone on whichever branch it has taken effect.
         let bears = |change: &&Change| {
             matches!(change.what, What::Moved { .. } | What::Pinned { .. })
                 || view.find(object, change.seen).map_or(0, |it| it.branch) == at
         };
-        self.index
-            .changes_after(self.log, id, self.second)
-            .iter()
-            .filter(bears)
-            .for_each(|it| rewound.undo(it));
+        let later = self.index.changes(self.log, id, self.second + 1..);
+        later.iter().filter(bears).for_each(|it| rewound.undo(it));
+        // A move that had been made here may have lost to one that came later.
+        if later.iter().any(|it| it.by.site != view.site() && matches!(it.what, What::Moved { .. }))
+            && !object.has_forked()
+        {
+            for change in self.index.changes(self.log, id, ..=self.second).into_iter().rev() {
+                if let What::Moved { from, to } = change.what
+                    && from == rewound.state.place
+                {
+                    rewound.state.place = to;
+                }
+            }
+        }
         let Rewound { mut state, has_unknown_attrs, .. } = rewound;
         if has_unknown_attrs {
             state.attrs.mode &= !0o077;
         }
-        Some(Former {
+        let former = Former {
             object: id,
             place: state.place,
             version: state.version,
             attrs: state.attrs,
             merged: Vec::new(),
-        })
+        };
+        // A directory that has been removed is shown while anything is in it.
+        let is_in_it = |inner: &ObjectId| *inner != id && self.was_in(*inner, id);
+        (!is_deleted || self.candidates(id, None).iter().any(is_in_it)).then_some(former)
     }
 }
 

@@ -14,7 +14,7 @@ use ed25519_dalek::SigningKey;
 use hawser_model::{
     Absence, Action, Csn, Entry, EntryId, Lamport, ObjectId, Op, Origin, Sealed, SiteId, Tenure, VersionId,
 };
-use hawser_tree::storage::{Key, Rows, Table, decode_row, load};
+use hawser_tree::storage::{Key, Rows, Table, Txn, decode_row, load};
 use hawser_tree::{Hindsight, View};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ use crate::{Batch, Chain, Claim, Point, Salvage, Signature, StateHash, Sum, Term
 use segment::{Commits, Entries, Reader};
 
 pub(crate) const HEAD_KEY: &[u8] = b"log";
+
+const RETURNED_KEY: &[u8] = b"own entries returned";
 
 /// The number of a site's first run. Entries whose commits are taken back go before it.
 pub(crate) const FIRST_RUN: u64 = 1 << 40;
@@ -146,6 +148,11 @@ impl<'a> Log<'a> {
         self.head.taken_back
     }
 
+    /// Goes up whenever this site gets entries of its own from another, which means that it had forgotten them.
+    pub fn own_entries_returned(&self) -> u64 {
+        load(self.rows, Table::Meta, RETURNED_KEY).unwrap_or(0)
+    }
+
     /// In which the last commit was signed.
     pub fn term(&self) -> Term {
         self.head.term
@@ -260,6 +267,12 @@ impl<'a> Log<'a> {
         let rows = self.rows.scan(Table::Origins, &[], &[]);
         rows.map(|(key, value)| (Key::split_origin(&key).0, decode_row(Table::Origins, &value)))
     }
+}
+
+/// See [`Log::own_entries_returned`].
+pub(crate) fn note_own_entries_returned(txn: &mut Txn) {
+    let count: u64 = load(txn, Table::Meta, RETURNED_KEY).unwrap_or(0);
+    txn.put(Table::Meta, RETURNED_KEY, &(count + 1));
 }
 
 impl Head {

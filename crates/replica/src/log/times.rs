@@ -48,13 +48,19 @@ impl Log<'_> {
         })
     }
 
-    /// All entries beyond `read`, with their times as in [`Self::entries_after`].
-    pub fn entries_beyond(&self, read: &Vector, now: Time) -> impl Iterator<Item = (Entry, Time)> {
+    /// All entries beyond `read`, with their times as in [`Self::entries_after`], and the second at which each came
+    /// here, unless it came with another site's state.
+    pub fn entries_beyond(
+        &self,
+        read: &Vector,
+        now: Time,
+    ) -> impl Iterator<Item = (Entry, Time, Option<i64>)> {
         self.segments_beyond(read).flat_map(move |(Entries { arrived, encoded, .. }, seq)| {
             encoded
                 .into_iter()
                 .map(move |it| dated(&it, arrived, now))
                 .filter(move |(entry, _)| entry.id.seq > seq)
+                .map(move |(entry, time)| (entry, time, arrived))
         })
     }
 
@@ -100,13 +106,17 @@ impl Log<'_> {
 
     /// The time after which the log lacks nothing, unless it has all that was ever done.
     pub fn reaches_back_to(&self) -> Option<Time> {
+        self.first_after_truncation().map(|entry| entry.time())
+    }
+
+    /// An entry that was made after all that the log has dropped, and has come here after them too.
+    pub fn first_after_truncation(&self) -> Option<Entry> {
         let end = Some(self.truncated().csn).filter(|csn| csn.0 > 0)?;
         let segments = Commits::scan(self.rows, end.next());
         let ids = segments.flat_map(|(before, it)| {
             Vec::from_iter(it.entries().skip(end.0.saturating_sub(before.0) as usize))
         });
         // A primary commits its entries as it makes them, so all that has been dropped was made before any of those.
-        let first = ids.filter_map(|id| self.entry(id)).find(|entry| entry.ashore);
-        first.map(|entry| entry.time())
+        ids.filter_map(|id| self.entry(id)).find(|entry| entry.ashore)
     }
 }

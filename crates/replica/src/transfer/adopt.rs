@@ -63,6 +63,12 @@ pub(crate) fn is_adopting(rows: &dyn Rows) -> bool {
 }
 
 impl Log<'_> {
+    /// When this site last exchanged what it had for another site's state, in seconds since 1970.
+    pub fn last_state_arrived(&self) -> Option<i64> {
+        let last = self.rows.scan(Table::Meta, ARRIVALS, ARRIVALS).last();
+        last.map(|(_, row)| decode_row::<(i64, Frontier)>(Table::Meta, &row).0)
+    }
+
     /// What this site held before the first state that it has adopted since `seconds` after 1970. All else has come since.
     pub fn held_before_states(&self, seconds: i64) -> Option<Frontier> {
         let rows = self.rows.scan(Table::Meta, ARRIVALS, ARRIVALS);

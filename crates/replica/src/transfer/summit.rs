@@ -131,6 +131,9 @@ impl Summit {
         let ours = Vec::from_iter(Log::new(tree.rows()).origins().map(|(origin, _)| origin));
         for origin in BTreeSet::from_iter(self.origins.iter().map(|(origin, _)| *origin).chain(ours)) {
             let (ours, theirs) = (OriginRow::load(tree.rows(), origin), self.origin(origin));
+            if theirs.held > ours.held && origin.site == tree.view().site() {
+                crate::log::note_own_entries_returned(tree.txn());
+            }
             let first_tentative = EntryId { origin, seq: ours.committed + 1 };
             writer.head.tentative_entries -= Entries::remove(tree.txn(), first_tentative, theirs.held);
             let OriginRow { held, tip, .. } = if ours.held > theirs.held { ours } else { theirs };

@@ -1,6 +1,6 @@
 //! Several calls as one step, for changes that a person decides on after looking.
 
-use hawser_model::{Added, AttrChange};
+use hawser_model::{Added, AttrChange, ObjectId};
 use serde::{Deserialize, Serialize};
 
 use super::namespace::require;
@@ -27,6 +27,9 @@ pub struct Plan {
     /// The id of a [tally](View::tally), and the count that it is to be raised to.
     #[serde(with = "Added::<8261>")]
     pub tally: Option<(u64, u64)>,
+    /// A deleted folder [that has a quota](View::has_quota_by_place), and the directory that it has been restored as.
+    #[serde(with = "Added::<6605>")]
+    pub restored: Option<(ObjectId, Ino)>,
 }
 
 fn key_of_tally(id: u64) -> Key {
@@ -52,6 +55,9 @@ impl Tree<'_> {
         }
         if let Some((id, count)) = plan.tally.filter(|(id, count)| *count > self.view().tally(*id)) {
             self.txn.put(Table::Meta, key_of_tally(id), &count);
+        }
+        if let Some((folder, dir)) = plan.restored {
+            self.note_restored(uid, folder, dir, journal);
         }
         if plan.clears_up {
             self.recovering = self.view().change_in_doubt(plan.premises.iter().map(|(_, file)| file.ino));

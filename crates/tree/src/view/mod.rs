@@ -7,6 +7,7 @@ mod names;
 mod past;
 mod progress;
 mod relatives;
+mod target;
 pub(crate) mod wards;
 
 use std::cell::{OnceCell, RefCell};
@@ -20,6 +21,7 @@ pub(crate) use names::{Directory, Thing};
 pub use past::{Holding, Past};
 pub use progress::{DraftInfo, Need, Want};
 pub use relatives::{Relative, kinship};
+pub use target::Target;
 
 use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
 use crate::shown::index::{Tenant, name_key};

@@ -23,6 +23,11 @@ fn expect((succeeded, said): (bool, String), success: bool, words: &[&str]) {
     assert!(succeeded == success && words.iter().all(|it| said.contains(it)), "{words:?}: {said}");
 }
 
+/// From the first line of what a pass has said.
+fn counts(said: &str) -> &str {
+    said.lines().next().unwrap().split_once(": ").unwrap().1
+}
+
 fn described(dir: &Path) -> String {
     sh(dir, "find . -printf '%p %y %m %U %G %T@ %l\\n' | sort; find . -type f -exec sha1sum {} + | sort")
 }
@@ -57,7 +62,9 @@ fn every_pass_leaves_the_tree_as_the_source_is_after_random_work_there() {
             };
         }
         sh(old.path(), &format!("set +e; exec 2>/dev/null\n{script}true"));
-        expect(pass(&lab, "bergen-2", old.path(), &[]), true, &["0 with a conflict copy"]);
+        let [foretold, done] = [&["--dry-run"][..], &[]].map(|it| pass(&lab, "bergen-2", old.path(), it));
+        assert_eq!(counts(&foretold.1), counts(&done.1), "after:\n{script}");
+        expect(done, true, &["0 with a conflict copy"]);
         assert_eq!(described(&tree), described(old.path()), "after:\n{script}");
     }
     expect(pass(&lab, "bergen-2", old.path(), &["--compare"]), true, &[]);
@@ -162,7 +169,7 @@ fn after(first: &str, in_tree: &str, at_source: &str) -> String {
     let [foretold, done] = [&["--dry-run"][..], &[]].map(|options| {
         let (succeeded, said) = pass(&lab, "bergen", old.path(), options);
         assert!(succeeded && !said.contains("beside"), "{said}");
-        said.lines().next().unwrap().split_once(": ").unwrap().1.to_owned()
+        counts(&said).to_owned()
     });
     assert_eq!(foretold, done);
     expect(pass(&lab, "bergen", old.path(), &["--compare"]), true, &[]);

@@ -231,7 +231,7 @@ impl Reference {
                 Rule::Create
             }
             // It changes nothing that is shown.
-            Action::Heir(_) => Rule::Create,
+            Action::Heir(_) | Action::RestoredAs(_) => Rule::Create,
             Action::Forget => self.forget(*seen),
             Action::Lack { .. } => Rule::Lack,
             Action::OnFork(_) => Rule::OnFork,
