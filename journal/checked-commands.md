@@ -54,3 +54,4 @@ A debug build can leave out one kind of call (`site/src/planted.rs`). `planted-f
 | `restore-since-misses-delete-before-clock-jump` | A node now holds its clock against the time since boot. A step while it is down looks like time that has passed |
 | `time-of-day-is-taken-for-seconds` | A bare number was an age, and a zone in brackets was dropped |
 | `past-changes-when-vessel-returns`, `past-stays-as-each-site-had-it` | Changes were dated by their authors' clocks |
+| `settling-unlisted-conflict-discards-save` | With no listing to compare with, a path meant the conflict as it was by then. It is now refused |

@@ -602,3 +602,4 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 | `previous-versions` | It demanded that a vessel's past show a state of the office that the vessel never had. The story is the same. The vessel's past must now be empty for that second, and it must get the old bytes by `restore --at --to`, which must fail while the link is cut. The browsing, read-only and Samba checks on that second are made at the office. `EIO` for a read in `.hawser/past` whose bytes are out of reach is no longer played | Awaits a verdict |
 | `restore-since-goes-by-arrival` | It steps the office's clock to stand for two hours that pass. A running node now knows that they have not, so the office is restarted before the last restore. The verdicts are the same | Awaits a verdict |
 | `mirror.rs`, the random rounds | Each round also demands that a dry run counts as the pass does | Awaits a verdict |
+| Twelve stories, `answers.rs` and `people.rs`, which run `resolve PATH` to discard a side | Each runs `hawser conflicts` first, since a path that has not been listed is now refused. Nothing else changes | Awaits a verdict |

@@ -45,6 +45,7 @@ control || {
     must as 7002 /usr/bin/python3 -c 'import ctypes, os, sys
 os.chdir(sys.argv[1]); open("new", "w").close()
 sys.exit(ctypes.CDLL(None).renameat2(-100, b"new", -100, b"exchanged", 2))' "$S/shared"
+    must as 7002 "$HAWSER" conflicts --data "$(data skarv-1)"
     must as 7002 "$HAWSER" resolve --data "$(data skarv-1)" "$S/shared/rival" --keep original
 }
 must lab reshape skarv --rate-mbit 500 --round-trip-ms 5 --loss-percent 0

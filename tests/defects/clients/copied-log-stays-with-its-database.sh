@@ -58,6 +58,7 @@ check() {
 WRONG=
 must lab cut skarv
 for way in $WAYS; do
+    must on bergen-1 conflicts
     [[ $way != keep-* ]] || must on bergen-1 resolve --keep "${way#keep-}" "$B/$way/survey.db"
     rows "$B/$way/survey.db" >/dev/null
     check "$B" "$way"

@@ -21,6 +21,7 @@ settle
 program viewer
 must does viewer "import sqlite3; db = sqlite3.connect('$B/parts.db', isolation_level=None); db.execute('select * from part').fetchall()"
 control && must does viewer "db.close()"
+must on bergen-1 conflicts
 on bergen-1 resolve "$B/parts.db" --keep copy || holds "it is refused"
 control || does viewer "db.execute('insert into part values(0, 0)')"
 must does viewer "db.close()"

@@ -17,7 +17,9 @@ settle
 if ! control; then
     must lab cut skarv
     for name in edited made; do
+        must on bergen-1 conflicts
         must on bergen-1 resolve "$B/$name" --keep copy
+        must on skarv-1 conflicts
         must on skarv-1 resolve "$S/$name" --keep original
     done
     must lab heal skarv

@@ -31,6 +31,7 @@ works lab exec lomvi "$HAWSER" join --data "$(data lomvi-1)" --listen 10.42.5.1:
 open lomvi-1
 S=$(mnt skarv-1) L=$(mnt lomvi-1)
 works on skarv-1 restore "$S/deleted/folder"
+works on skarv-1 conflicts
 works on skarv-1 resolve "$S/conflicts/hull.dwg" --keep copy
 works on oslo-1 primary hand-over bergen --yes --timeout 80
 catch_up lomvi-1 skarv-1

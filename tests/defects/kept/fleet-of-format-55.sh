@@ -26,6 +26,7 @@ works diff -r --no-dereference -x pipe "$(mnt oslo-1)" "$(mnt lomvi-1)"
 
 S=$(mnt skarv-1) O=$(mnt oslo-1)
 works on skarv-1 restore "$S/deleted/folder"
+works on skarv-1 conflicts
 works on skarv-1 resolve "$S/conflicts/hull.dwg" --keep copy
 works save "$S/plain/versions" fourth
 catch_up oslo-1

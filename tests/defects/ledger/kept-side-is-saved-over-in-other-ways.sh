@@ -23,7 +23,9 @@ must does plotter "assert 'office' in open('$S/aboard').read()"
 
 if ! control; then
     must mv "$B/moved (conflict"* "$B/moved"
+    must on bergen-1 conflicts
     for name in apart renamed overwritten deleted; do must on bergen-1 resolve "$B/$name" --keep copy; done
+    must on skarv-1 conflicts
     must on skarv-1 resolve "$S/aboard" --keep copy
     settle
 fi

@@ -29,6 +29,7 @@ program cad
 must does cad "import glob; paths = {name: '$B/' + name for name in ('ours', 'theirs', 'redone', 'restored')} | {'copy': glob.glob('$B/copy?*')[0]}
 files = {name: os.open(path, os.O_RDWR) for name, path in paths.items()}
 for name, file in files.items(): os.read(file, 99); os.write(file, b'work on %s\n' % name.encode())"
+must on bergen-2 conflicts
 must on bergen-2 resolve "$B2/ours" --keep copy
 must on bergen-2 resolve "$B2/theirs" --keep copy
 must on bergen-2 resolve "$B2/copy" --keep original

@@ -21,6 +21,7 @@ must lab heal skarv
 settle
 program cad
 must does cad "import fcntl; file = os.open('$B/hull.dwg', os.O_RDWR); fcntl.flock(file, fcntl.LOCK_EX); os.read(file, 99); os.write(file, b'a day of work\n')"
+must on bergen-2 conflicts
 control || on bergen-2 resolve "$(mnt bergen-2)/hull.dwg" --keep copy
 does cad "os.fsync(file); os.close(file)" || holds "the save was refused"
 settle

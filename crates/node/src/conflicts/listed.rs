@@ -51,6 +51,11 @@ impl Listed {
         conflicts.for_each(|(path, shown)| listing.entry(path).or_default().conflicts.push(shown));
     }
 
+    /// Whether the user has been shown any conflict at `path` since this node started.
+    pub(super) fn has_shown(&self, uid: u32, path: &[Name]) -> bool {
+        self.0.lock().get(&uid).is_some_and(|listing| listing.contains_key(path))
+    }
+
     /// Whether the user was shown conflicts at `path`, and this was none of them.
     pub(super) fn differs(&self, uid: u32, path: &[Name], now: &Shown) -> bool {
         self.0.lock().get(&uid).and_then(|listing| listing.get(path)).is_some_and(|listed| !listed.has(now))

@@ -84,7 +84,14 @@ impl Node {
                 ));
             }
             let is_last = view.conflicts().iter().filter(|it| it.path == conflict.path).count() == 1;
-            decide(caller, &view, &conflict, how).map(|decision| (conflict.path, is_last, decision))
+            let decision = decide(caller, &view, &conflict, how)?;
+            if discards && is_by_path && !listed.has_shown(caller.uid, &conflict.path) {
+                let path = spell(&conflict.path);
+                return Err(format!(
+                    "you have not listed {path} on this node, so this could discard a save that you have not seen\nhint: look first, with `hawser conflicts`"
+                ));
+            }
+            Ok((conflict.path, is_last, decision))
         })?;
         self.carry_out(caller, plan).await?;
         listed.note_settled(caller.uid, &path, is_last);

@@ -81,7 +81,7 @@ fn the_side_of_a_conflict_that_is_kept_stays_its_authors() {
         ("original", "--keep original", "bergen", "skarv"),
         ("both", "--keep both", "bergen", "skarv"),
     ] {
-        run(&lab, keeper, &format!("hawser resolve {path} {choice}"));
+        run(&lab, keeper, &format!("hawser conflicts; hawser resolve {path} {choice}"));
         converge(&lab);
         let newest = &versions(&lab, path)[0];
         assert_eq!([&newest["saved"]["site"], &newest["kept"]["site"]], [author, keeper], "{path}");

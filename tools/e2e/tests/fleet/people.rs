@@ -96,8 +96,8 @@ fn conflicts_are_explained_and_settled_for_every_site() {
 
     // Opposite choices leave both versions, and the question open.
     lab.cut("skarv").unwrap();
-    run(&lab, "bergen", "hawser resolve e --keep original");
-    run(&lab, "skarv", "hawser resolve e --keep copy");
+    run(&lab, "bergen", "hawser conflicts; hawser resolve e --keep original");
+    run(&lab, "skarv", "hawser conflicts; hawser resolve e --keep copy");
     lab.heal("skarv").unwrap();
     converge(&lab);
     assert_eq!(run(&lab, "skarv", "cat e* | sort"), "aboard\nashore\n");
@@ -313,7 +313,7 @@ fn a_user_learns_and_does_no_more_than_the_mount_allows() {
     let done = run(
         &lab,
         "skarv",
-        "guest hawser resolve shared/plan --keep copy > /dev/null; cat shared/plan
+        "guest hawser conflicts > /dev/null; guest hawser resolve shared/plan --keep copy > /dev/null; cat shared/plan
         refused 'could not be restored' guest hawser restore . --since 1h; ls secret shared | grep -cE 'gone|private|closed' || true
         stat -c '%a %u' shared/tool",
     );
