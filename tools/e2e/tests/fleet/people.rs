@@ -84,7 +84,7 @@ fn conflicts_are_explained_and_settled_for_every_site() {
         &lab,
         "bergen",
         &format!(
-            "cat b > /dev/null; ls > /dev/null
+            "cat b > /dev/null; ls > /dev/null; hawser conflicts > /dev/null
             hawser resolve --id {id} --keep original; hawser resolve b --keep copy; [ $(cat b) = aboard ]
             hawser resolve 'c ('* --keep both --as c2; mv 'd ('* d2
             refused 'not one of the ways' hawser resolve left --keep copy
