@@ -218,7 +218,9 @@ fn judge_place(view: &View, item: &Item, dir: Option<Ino>, name: &Name) -> Verdi
         && dir.is_some_and(|dir| {
             view.lookup(dir, name).is_ok() || item.place.name.to_string().contains(" (from ")
         });
-    match is_beside || !branches(view, item.seen.object).any(is_unmoved) {
+    let mut way_up = std::iter::successors(dir, |it| Some(view.locate(*it)?.dir));
+    let would_close_loop = way_up.any(|it| it == item.ino);
+    match is_beside || would_close_loop || !branches(view, item.seen.object).any(is_unmoved) {
         true => Ok(Some("it was moved in the tree")),
         false => Err(MISPLACED),
     }
