@@ -23,7 +23,7 @@ Only the bold ones were built. The others were judged from the code.
 | A memory of another time | Put the count of passes in the replicated log | It would need level 5, and a mirror is used while a fleet is new or mixed |
 | | **Two local witnesses** | The memory notes the count that the site has confirmed, and the site counts entries of its own that come back from another |
 | `.hawser/past` | **Date another site's change by its entry's arrival** | The log has that already |
-| | Also record when each version landed | It is exact, and costs a row and a second reading of the record for each file of a backlog. Not built: `past-shows-version-before-its-bytes-came` is open |
+| | **Also record when each version landed** | Bytes may come hours after their entry. It costs a row and a second reading of the record for each file that is fetched, which has not been timed. A version that never lands leaves no row: `past-shows-version-that-never-landed` is open |
 
 A debug build can leave out one kind of call (`site/src/planted.rs`). `planted-faults-are-caught` plays five such faults against a pass and against a restore.
 
@@ -36,6 +36,8 @@ A debug build can leave out one kind of call (`site/src/planted.rs`). `planted-f
 ## What went wrong
 
 - A pass took names in a hash table's order, so even an exact rehearsal could have taken other steps. Both now go by name.
+- 200 random histories with work on both sides (`dry-run-differs-from-pass`) had no dry run that differed, and three comparisons that failed. Two were false alarms: a save that leaves a conflict copy
+  begins a new object, which has never been moved. The third was an old bug of the pass. A directory that was deleted in the tree and moved at the source kept its old name in the memory, and so took a neighbour for its twin.
 - The witnesses were first fields of the tally, which the last release could then not have read. They are a row of their own.
 - `restore-since-goes-by-arrival` steps a clock to stand for time that passes. That is the very case of K48, with the opposite verdict.
 
@@ -53,5 +55,5 @@ A debug build can leave out one kind of call (`site/src/planted.rs`). `planted-f
 | `moved-restored-folder-loses-quota-to-new-one` | Nothing told a restored folder from a stopgap. A restore now logs `RestoredAs` |
 | `restore-since-misses-delete-before-clock-jump` | A node now holds its clock against the time since boot. A step while it is down looks like time that has passed |
 | `time-of-day-is-taken-for-seconds` | A bare number was an age, and a zone in brackets was dropped |
-| `past-changes-when-vessel-returns`, `past-stays-as-each-site-had-it` | Changes were dated by their authors' clocks |
+| `past-changes-when-vessel-returns`, `past-stays-as-each-site-had-it`, `past-shows-version-before-its-bytes-came` | Changes were dated by their authors' clocks |
 | `settling-unlisted-conflict-discards-save` | With no listing to compare with, a path meant the conflict as it was by then. It is now refused |

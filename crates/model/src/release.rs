@@ -30,6 +30,8 @@ impl Level {
     pub const HEIRS_OF_FOLDERS: Self = Self(4);
     /// Adds [`crate::Action::RestoredAs`].
     pub const RESTORED_FOLDERS: Self = Self(5);
+    /// Adds the rows that say when another site's version landed.
+    pub const LANDING_TIMES: Self = Self(5);
     /// Adds the command by which the sync of a directory confirms deletes.
     pub const DIRECTORY_SYNCS: Self = Self(4);
     /// Adds [`crate::AttrChange::ModeOfList`].

@@ -348,7 +348,10 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::SyncDir { uid, dir, successors } => tree.confirm_removals(*uid, *dir, successors),
         Command::NodeGone(node) => tree.node_gone(*node, writer),
         Command::Locked(ino, is_locked) => tree.set_locked(*ino, *is_locked),
-        Command::Land(versions) => writer.land(tree, versions),
+        Command::Land(versions) => {
+            crate::log::landings::note(tree, versions);
+            writer.land(tree, versions)
+        }
         Command::LandDelivered(seen) => writer.land(tree, &[*seen]),
         Command::Discard(objects) => {
             let dropped: Vec<Op> = objects.iter().flat_map(|object| tree.discard(*object)).collect();

@@ -35,6 +35,7 @@ pub use exchange::{
     Stance, Status, Undeliverable,
 };
 pub use log::Log;
+pub use log::landings::Landing;
 pub use office::{is_founding_of, sign_founding, take_over};
 pub use reclaim::{Frontier, Now};
 pub use sum::{StateHash, Sum};

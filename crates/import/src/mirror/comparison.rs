@@ -220,7 +220,12 @@ fn judge_place(view: &View, item: &Item, dir: Option<Ino>, name: &Name) -> Verdi
         });
     let mut way_up = std::iter::successors(dir, |it| Some(view.locate(*it)?.dir));
     let would_close_loop = way_up.any(|it| it == item.ino);
-    match is_beside || would_close_loop || !branches(view, item.seen.object).any(is_unmoved) {
+    // A save that leaves a conflict copy begins a new object, wherever the other had been moved to.
+    let has_rival = view
+        .locate(item.ino)
+        .is_some_and(|at| view.copies_of(at.dir, &at.name).is_ok_and(|it| !it.is_empty()))
+        || view.restorable(item.place.parent, Some(&item.place.name)).next().is_some();
+    match is_beside || would_close_loop || has_rival || !branches(view, item.seen.object).any(is_unmoved) {
         true => Ok(Some("it was moved in the tree")),
         false => Err(MISPLACED),
     }

@@ -208,7 +208,9 @@ impl Pass {
         handle: &Handle,
     ) -> Result<bool, Error> {
         let mut merge = None;
-        let mut step = Step::new(path, &Thing { place: thing.place.clone(), ..known.clone() });
+        // The name that it was given belongs to its old place. In the new one, that may be another's.
+        let twin = known.twin.as_ref().map(|(object, _)| (*object, None));
+        let mut step = Step::new(path, &Thing { place: thing.place.clone(), twin, ..known.clone() });
         if let Some(shown) = self.shown(known)? {
             let is_in_the_way = self.would_close_loop(thing, &shown)?;
             match self.unmoved(known, &shown)?.filter(|_| !is_in_the_way) {

@@ -8,6 +8,7 @@
 
 mod index;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::{Attrs, Name, ObjectId, Place, Seen, Time};
@@ -24,7 +25,7 @@ const FROM: &[u8] = b" (from ";
 const READ: u16 = 0o4;
 const SEARCH: u16 = 0o1;
 
-/// The tree at the end of one second, by this site's clock. Another site's change counts from when it came here.
+/// The tree at the end of one second, by this site's clock. Another site's change counts from when it came here, with its bytes.
 pub struct Then<'a> {
     /// The present.
     pub view: &'a View<'a>,
@@ -204,10 +205,25 @@ impl Then<'_> {
         let (view, branch) = (self.view, &object.branches[at]);
         let had_come = |by, lamport| self.index.second_here(by, lamport) <= self.second;
         let mut rewound = Rewound::new(branch);
-        if !had_come(branch.head.by, branch.head.lamport) && id != ObjectId::ROOT {
+        // The depths beyond this had yet to land, or never did.
+        let mut deepest = Some(u64::MAX);
+        let mut was_shown = |version: &Version| {
+            if let Some(landing) = self.log.landing(version).filter(|it| it.second > self.second) {
+                deepest = deepest.min(landing.replaced);
+            }
+            let is_incoming = || {
+                let is_abroad = version.by.site != view.site() && version.body.bytes_apart().is_some();
+                is_abroad
+                    && branch.removal().is_none()
+                    && !view.has_landed(Seen { object: id, version: version.id })
+            };
+            Some(version.depth) <= deepest && had_come(version.by, version.lamport) && !is_incoming()
+        };
+        if id != ObjectId::ROOT && !was_shown(&branch.head) {
             let older = view.superseded(id).filter_map(|seen| view.find(object, seen));
-            let older = older.filter(|it| it.branch == at && had_come(it.version.by, it.version.lamport));
-            let old = older.max_by_key(|it| it.version.depth)?;
+            let mut older = Vec::from_iter(older.filter(|it| it.branch == at));
+            older.sort_unstable_by_key(|it| Reverse(it.version.depth));
+            let old = older.into_iter().find(|it| was_shown(&it.version))?;
             (rewound.state.attrs, rewound.state.version) = (object.attrs_of(&old), old.version);
         }
         // A save that came later may have undone the delete.

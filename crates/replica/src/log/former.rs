@@ -47,6 +47,6 @@ impl Log<'_> {
     }
 }
 
-fn key(origin: Origin, lamport: Lamport) -> Key {
+pub(super) fn key(origin: Origin, lamport: Lamport) -> Key {
     Key::new().origin(origin).number(lamport.0)
 }

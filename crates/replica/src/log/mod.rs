@@ -4,6 +4,7 @@
 //! also listed in the order in which they arrived, which is the order to pass them on in.
 
 pub(crate) mod former;
+pub(crate) mod landings;
 pub(crate) mod segment;
 pub(crate) mod tail;
 mod times;

@@ -169,6 +169,17 @@ impl View<'_> {
         found.is_some_and(|found| record.has_reached(found.position()))
     }
 
+    /// A version that has yet to land, and the depth of the newest that it was made from and that has.
+    pub fn awaiting_landing(&self, seen: Seen) -> Option<(hawser_rules::Version, Option<u64>)> {
+        let record = self.record(seen.object);
+        let object = record.object.as_ref()?;
+        let found = self.find(object, seen).filter(|it| !record.has_reached(it.position()))?;
+        let earlier =
+            record.landed_versions().filter(|(here, _)| object.descends(found.position(), here.position()));
+        let depth = earlier.map(|(here, _)| here.version.depth).max();
+        Some((found.version, depth))
+    }
+
     /// Whether a version, or one made from it, has landed or been deleted. Only such a one is forgotten.
     pub fn is_readable(&self, seen: Seen) -> bool {
         let record = self.record(seen.object);
