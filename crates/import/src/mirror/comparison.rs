@@ -29,6 +29,7 @@ const BUFFER_BYTES: u64 = 1 << 20;
 
 const ROOT: Reader = Reader { uid: 0, groups: &[] };
 
+const DELETED: &str = "it was deleted in the tree";
 const NEVER_HAD: &str =
     "the tree does not have it as the source does, and the history does not show that it ever did";
 const HIDDEN_CHANGE: &str =
@@ -114,19 +115,31 @@ impl Comparison<'_> {
             let (id, shown) = (hint.as_ref().map(|it| it.id), equal.map(|it| it.ino));
             self.pending.push(Pending { path: path.to_owned(), id, shown });
         }
+        // A save by replacement may have left it to another object of that name.
+        let was_in_tree = || {
+            let dir = parent.shown.and_then(|dir| view.stat(dir).ok());
+            let deleted = dir.iter().flat_map(|dir| view.restorable(dir.seen.object, Some(&name)));
+            let namesakes = deleted.map(|it| it.seen.object).chain(there.as_ref().map(|it| it.seen.object));
+            twin.into_iter().chain(namesakes).any(|it| has_had(&view, it, &body))
+        };
         let verdict = match equal {
+            // Somebody has deleted it, and made its like.
+            Some(item)
+                if sides.is_empty()
+                    && !item.attrs.same_access(&attrs)
+                    && twin.is_some_and(|it| has_had(&view, it, &body)) =>
+            {
+                Ok(Some(DELETED))
+            }
             Some(item) => {
                 self.read_through(item)?;
-                // Where the tree has moved the twin away, its like may have come in its place.
                 let place =
                     if is_there(item) { Ok(None) } else { judge_place(&view, item, parent.shown, &name) };
                 place.and_then(|moved| Ok(moved.or(self.judge_attrs(&view, item, twin, &attrs)?)))
             }
-            None if twin.is_some_and(|it| has_had(&view, it, &body)) => Ok(Some(if sides.is_empty() {
-                "it was deleted in the tree"
-            } else {
-                "it was saved in the tree"
-            })),
+            None if was_in_tree() => {
+                Ok(Some(if sides.is_empty() { DELETED } else { "it was saved in the tree" }))
+            }
             None => Err(self.blame(hint.as_ref(), &body)?),
         };
         match verdict {
