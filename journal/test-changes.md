@@ -603,3 +603,7 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 | `restore-since-goes-by-arrival` | It steps the office's clock to stand for two hours that pass. A running node now knows that they have not, so the office is restarted before the last restore. The verdicts are the same | Awaits a verdict |
 | `mirror.rs`, the random rounds | Each round also demands that a dry run counts as the pass does | Awaits a verdict |
 | Twelve stories, `answers.rs` and `people.rs`, which run `resolve PATH` to discard a side | Each runs `hawser conflicts` first, since a path that has not been listed is now refused. Nothing else changes | Awaits a verdict |
+
+## With the proof of bytes
+
+| `mirror-takes-lost-file-for-deleted`, `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence` | They need a save that is lost whole, and got it from one bad sector, which was a bug. The pack now loses all from that sector on. Stories and verdicts are unchanged | Awaits a verdict |
