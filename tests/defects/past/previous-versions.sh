@@ -43,7 +43,8 @@ must lab heal skarv
 must lab settle
 
 describe "$B/.hawser/past/$first" | diff "$T/was" - || shows "the past differs at the office"
-had=$(ls -A "$S/.hawser/past/$first") && [ -z "$had" ] || shows "the vessel had nothing then, and its past has: $had"
+had=$(ls -A "$S/.hawser/past/$first" 2>&1)
+[ -z "$had" ] || shows "the vessel had nothing then, and its past has: $had"
 diff <(describe "$B") <(describe "$B/.hawser/past/$(name_of "$SECOND")") || shows "the office's latest past is not the present"
 logged
 diff <(describe "$S") <(describe "$S/.hawser/past/$(name_of "$SECOND")") || shows "the vessel's latest past is not the present"
