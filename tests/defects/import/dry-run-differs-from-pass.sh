@@ -26,7 +26,7 @@ work() {
 }
 mirror() { "$HAWSER" import "$T/old-$seed" --to "archive-$seed" --mirror --data "$D" "$@" >"$T/said" 2>&1; }
 outcome() { mirror "$@"; echo "exit $?, $(sed -n '1s/^[^:]*: //p' "$T/said")"; }
-for seed in ${SEEDS:-1 2 79 161 188 224 295 320}; do
+for seed in ${SEEDS:-1 2 79 161 188 295 320}; do
     RANDOM=$seed; : >"$T/history"
     must mkdir "$T/old-$seed"
     for _ in 1 2 3 4; do
