@@ -616,6 +616,13 @@ Each **awaits a verdict**. All needed a save that is refused after its writes we
 | `merged-file-regains-removed-attribute-by-other-ways` | The same story. It demanded that removing a merged file's `user.common` end both sites' values, of which only one could be read. It now demands exactly one copy, with the other value | Awaits a verdict |
 | The reference model | It merges attributes with the product's `merge_xattrs`, where it had its own "greater value". The unit tests of `xattr_values.rs` check that function on all small sets | Awaits a verdict |
 
+## Changes that came with checked commands
+
+| `previous-versions` | It demanded that a vessel's past show a state of the office that the vessel never had. The story is the same. The vessel's past must now be empty for that second, and it must get the old bytes by `restore --at --to`, which must fail while the link is cut. The browsing, read-only and Samba checks on that second are made at the office. `EIO` for a read in `.hawser/past` whose bytes are out of reach is no longer played | Awaits a verdict |
+| `restore-since-goes-by-arrival` | It steps the office's clock to stand for two hours that pass. A running node now knows that they have not, so the office is restarted before the last restore. The verdicts are the same | Awaits a verdict |
+| `mirror.rs`, the random rounds | Each round also demands that a dry run counts as the pass does | Awaits a verdict |
+| Twelve stories, `answers.rs` and `people.rs`, which run `resolve PATH` to discard a side | Each runs `hawser conflicts` first, since a path that has not been listed is now refused. Nothing else changes | Awaits a verdict |
+
 ## With the proof of bytes
 
 | `mirror-takes-lost-file-for-deleted`, `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence` | They need a save that is lost whole, and got it from one bad sector, which was a bug. The pack now loses all from that sector on. Stories and verdicts are unchanged | Awaits a verdict |

@@ -11,6 +11,7 @@ mod backups;
 mod beneath;
 mod bursts;
 mod changes;
+mod clock;
 mod conflict_count;
 mod conflicts;
 mod control;

@@ -84,7 +84,14 @@ impl Node {
                 ));
             }
             let is_last = view.conflicts().iter().filter(|it| it.path == conflict.path).count() == 1;
-            decide(caller, &view, &conflict, how).map(|decision| (conflict.path, is_last, decision))
+            let decision = decide(caller, &view, &conflict, how)?;
+            if discards && is_by_path && !listed.has_shown(caller.uid, &conflict.path) {
+                let path = spell(&conflict.path);
+                return Err(format!(
+                    "you have not listed {path} on this node, so this could discard a save that you have not seen\nhint: look first, with `hawser conflicts`"
+                ));
+            }
+            Ok((conflict.path, is_last, decision))
         })?;
         self.carry_out(caller, plan).await?;
         listed.note_settled(caller.uid, &path, is_last);
@@ -92,7 +99,11 @@ impl Node {
     }
 
     pub(crate) async fn carry_out(&self, caller: &Caller, plan: Plan) -> Result<(), String> {
-        match self.site.execute(Command::CarryOut { uid: caller.uid, plan }).await {
+        match self
+            .site
+            .execute(hawser_site::with_planted_fault(Command::CarryOut { uid: caller.uid, plan }))
+            .await
+        {
             Ok(_) => Ok(()),
             Err(Refusal::Call(CallError::Changed | CallError::Exists | CallError::NotFound)) => {
                 Err("somebody changed it at the same moment\nhint: look again, and repeat the command".into())
