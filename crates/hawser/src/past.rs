@@ -86,6 +86,7 @@ fn changes_in_words(out: &mut dyn Write, changes: &[ChangeReport]) -> io::Result
             |path: &Option<String>| path.as_ref().map_or("(elsewhere)".into(), |it| plain(it) + slash);
         let what = match (action.as_str(), attributes.as_slice()) {
             ("moved", _) => format!("moved {} to {}", spell(path), spell(to)),
+            ("kept", _) => format!("tried to delete {}, which was kept", spell(path)),
             ("attributes", []) => format!("set attributes of {}", spell(path)),
             ("attributes", _) => format!("changed the {} of {}", attributes.join(", "), spell(path)),
             _ => format!("{action} {}", spell(path)),

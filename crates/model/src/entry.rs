@@ -157,6 +157,10 @@ impl Entry {
             | Action::Heir(_)
             | Action::CopiedBack
             | Action::OnFork(_)
+            | Action::Replace { .. }
+            | Action::PutBack { .. }
+            | Action::Respell { .. }
+            | Action::RenamedFrom(_)
             | Action::NoteLoss { .. }
             | Action::Stored
             | Action::Dropped

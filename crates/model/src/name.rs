@@ -100,6 +100,12 @@ impl NameRules {
     pub fn same(self, a: &Name, b: &Name) -> bool {
         a == b || self.key(&a.0) == self.key(&b.0)
     }
+
+    /// Whether two names that are the same by these rules are different ones to people, as `Maße` and `Masse` are.
+    /// One directory cannot have both, and neither may be taken for the other.
+    pub fn confuse(self, a: &Name, b: &Name) -> bool {
+        self == Self::Folded && !Self::Windows.same(a, b)
+    }
 }
 
 fn fold_as_windows(text: &str) -> String {

@@ -168,6 +168,28 @@ pub enum Action {
     /// The author saw the version on the fork that began with this one. Should the version be forgotten, the next operation
     /// is for that fork, or for nothing.
     OnFork(VersionId),
+    /// The file has just been moved in place of another, which was deleted for that. If the move was skipped, the primary
+    /// answers with a [`Self::PutBack`] in the command that commits this.
+    Replace {
+        /// Where it was moved.
+        to: Place,
+        /// What was there.
+        replaced: Seen,
+    },
+    /// Undoes the delete that made way for a skipped move, and no other.
+    PutBack {
+        /// The timestamp of the delete's entry.
+        deleted_at: Lamport,
+    },
+    /// The file was saved under another spelling of its name. That is no move, and neither stops nor undoes one.
+    Respell {
+        /// The place seen.
+        from: Place,
+        /// The spelling wanted.
+        to: Name,
+    },
+    /// The file, made by this entry, is that version under a backup's name. The entry deletes the version.
+    RenamedFrom(Seen),
 }
 
 /// What an [`Action::Absent`] says. Each says more than the one before.
@@ -204,7 +226,7 @@ impl Action {
 
     /// Whether it can bring a deleted file back without giving it new bytes.
     pub fn may_revive(&self) -> bool {
-        matches!(self, Self::Move { .. } | Self::Keep | Self::Reinstate)
+        matches!(self, Self::Move { .. } | Self::Keep | Self::Reinstate | Self::PutBack { .. })
     }
 }
 

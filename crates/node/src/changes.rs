@@ -39,7 +39,7 @@ pub struct ChangeReport {
     pub uid: u32,
     /// That user's name, if this machine knows it.
     pub user: Option<String>,
-    /// `created`, `saved`, `moved`, `deleted` or `attributes`.
+    /// `created`, `saved`, `moved`, `deleted`, `kept` for a delete that was undone, or `attributes`.
     pub action: String,
     /// `file`, `directory`, `symlink` or `special`.
     pub kind: String,
@@ -107,6 +107,7 @@ fn report(view: &View, deed: hawser_past::Deed, who: &mut Who) -> ChangeReport {
         Verb::Saved => ("saved", None, Vec::new()),
         Verb::Moved(to) => ("moved", to, Vec::new()),
         Verb::Deleted => ("deleted", None, Vec::new()),
+        Verb::DeletedInVain => ("kept", None, Vec::new()),
         Verb::Altered(fields) => ("attributes", None, fields),
     };
     let mut attributes = Vec::from_iter(fields.iter().map(|field| field_name(field).to_owned()));

@@ -8,10 +8,13 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use hawser_model::{
-    Action, AttrChange, Entry, Lamport, Name, ObjectId, Origin, Place, Seen, Time, VersionId,
+    Action, AttrChange, Entry, Lamport, Name, ObjectId, Op, Origin, Place, Seen, Time, VersionId,
 };
 use hawser_replica::Log;
-use hawser_tree::{Companion, Stamp, View};
+use hawser_tree::{Branch, Companion, Stamp, View};
+
+use crate::renamed::Renamed;
+use crate::rewind::Line;
 
 /// The most changes that are held at once, at some 200 bytes each.
 pub const MAX_CHANGES: usize = 2_000_000;
@@ -52,6 +55,8 @@ pub(crate) enum What {
         to: Place,
     },
     Deleted,
+    /// It was a conflict copy, and the file that had the name stayed.
+    DeletedCopy,
     /// With what undoes it, if this site knows that.
     Attributes(Option<Vec<AttrChange>>),
 }
@@ -63,13 +68,15 @@ pub struct Changes {
     pub(crate) since: Time,
     /// What has been at the path itself.
     pub(crate) holders: HashSet<ObjectId>,
+    /// For each line that has been [`Renamed`], the one that it goes on as now.
+    pub(crate) continued: HashMap<Line, Line>,
 }
 
 impl Changes {
     /// Reads those that were made after the second `since`.
     pub fn read(log: &Log, view: &View, path: &[Name], since: Time, now: Time) -> Result<Self, Error> {
         let entries = || log.entries_after(since, now);
-        let departures = Departures::read(entries().map(|(entry, _)| entry), since)?;
+        let departures = Departures::read(view, entries().map(|(entry, _)| entry), since)?;
         let (mut dirs, mut holders) = (HashSet::new(), HashSet::from([ObjectId::ROOT]));
         for name in path {
             dirs = holders;
@@ -81,6 +88,7 @@ impl Changes {
         let (mut list, mut beneath, commit_of) = (Vec::new(), HashMap::new(), log.commit_numbers());
         for (entry, time) in entries().take_while(|_| !holders.is_empty()) {
             let early = Vec::from_iter(Early::all_in(&entry, since));
+            let renames = Renamed::all_in(view, &entry);
             for (index, op) in entry.ops.iter().enumerate() {
                 let id = op.seen.object;
                 let file = early.iter().find(|it| it.seen == op.seen);
@@ -91,6 +99,12 @@ impl Changes {
                     .map(|(stay, file)| What::Moved { from: stay.0.clone(), to: file.place.clone() });
                 let Some(what) = moved.or_else(|| What::of(log, &entry, index)) else { continue };
                 let what = match (&op.action, file) {
+                    (Action::Delete { .. }, _) if renames.iter().any(|it| it.old == op.seen) => continue,
+                    (Action::Delete { .. }, _) if deletes_copy(view, &entry, op) => What::DeletedCopy,
+                    (Action::Create { .. }, None) => match renames.iter().find(|it| it.new == op.seen) {
+                        Some(it) => What::Moved { from: it.from.clone(), to: it.to.clone() },
+                        None => what,
+                    },
                     (Action::Create { .. }, Some(file)) if file.had_its_bytes => continue,
                     (Action::Create { .. }, Some(_)) => What::SavedWhileOpen,
                     // That version had been saved over by then.
@@ -103,6 +117,7 @@ impl Changes {
                     }
                     _ => what,
                 };
+                let id = departures.goes_on_as(id);
                 let Some(object) = view.object(id) else { continue };
                 let mut parents =
                     object.branches.iter().map(|it| it.place.parent).chain(departures.parents(id));
@@ -110,6 +125,7 @@ impl Changes {
                     |dir| *beneath.entry(dir).or_insert_with(|| departures.has_been_in(view, dir, &holders));
                 if object.is_directory()
                     || holders.contains(&id)
+                    || holders.contains(&op.seen.object)
                     || partners.contains(&id)
                     || parents.any(has_been_beneath)
                 {
@@ -130,7 +146,7 @@ impl Changes {
         }
         list.sort_unstable_by_key(|(commit, change)| std::cmp::Reverse((*commit, change.order)));
         let list = list.into_iter().map(|(_, change)| change).collect();
-        Ok(Self { list, path: path.to_vec(), since, holders })
+        Ok(Self { list, path: path.to_vec(), since, holders, continued: departures.continued })
     }
 
     /// Like [`Self::read`], but refuses if the log may have dropped any of them.
@@ -177,6 +193,20 @@ fn partners_of(name: &Name) -> impl Iterator<Item = Name> {
     logs.into_iter().flatten().chain(Companion::of(name).map(|(_, database)| database))
 }
 
+/// Whether a delete is of a conflict copy. Its entry then keeps the file that has the name. Had it been of that one, the
+/// copies would have been pinned.
+fn deletes_copy(view: &View, entry: &Entry, delete: &Op) -> bool {
+    let Action::Delete { from } = &delete.action else { return false };
+    let has_name = |place: &Place| view.genesis().names.same(&place.name, &from.name);
+    let is_moved =
+        |seen: Seen| entry.ops.iter().any(|op| op.seen == seen && matches!(op.action, Action::Move { .. }));
+    let had_name = |branch: Branch| {
+        has_name(&branch.place) || branch.former_places.iter().any(|former| has_name(&former.place))
+    };
+    let mut kept = entry.ops.iter().filter(|op| op.action == Action::Keep).map(|op| op.seen);
+    kept.any(|seen| !is_moved(seen) && view.branch_of(seen).is_some_and(had_name))
+}
+
 impl What {
     pub fn of(log: &Log, entry: &Entry, index: usize) -> Option<Self> {
         Some(match &entry.ops[index].action {
@@ -186,6 +216,9 @@ impl What {
                 Self::Moved { from: from.clone(), to: to.clone() }
             }
             Action::Move { from, to, pin: true, .. } => Self::Pinned { from: from.clone(), to: to.clone() },
+            Action::Respell { from, to } => {
+                Self::Moved { from: from.clone(), to: Place { parent: from.parent, name: to.clone() } }
+            }
             Action::Delete { .. } => Self::Deleted,
             action if action.changes_attributes() => Self::Attributes(log.former_attributes(entry, index)),
             _ => return None,
@@ -194,18 +227,25 @@ impl What {
 }
 
 /// The places that things have been moved from.
-struct Departures(HashMap<ObjectId, Vec<Place>>);
+struct Departures {
+    places: HashMap<ObjectId, Vec<Place>>,
+    /// See [`Changes::continued`].
+    continued: HashMap<Line, Line>,
+}
 
 impl Departures {
-    fn read(entries: impl Iterator<Item = Entry>, since: Time) -> Result<Self, Error> {
+    fn read(view: &View, entries: impl Iterator<Item = Entry>, since: Time) -> Result<Self, Error> {
         let (mut places, mut count) = (HashMap::<_, Vec<_>>::new(), 0);
+        let mut renames = Vec::new();
         for entry in entries {
+            let renamed = Renamed::all_in(view, &entry);
+            renames.extend(renamed.iter().map(|it| (entry.lamport, it.old_line, (it.new.object, 0))));
             let moves = entry.ops.iter().filter_map(|op| match &op.action {
                 Action::Move { from, .. } => Some((op.seen, from)),
                 _ => None,
             });
             let stays = Early::all_in(&entry, since).filter_map(|it| Some((it.seen, &it.stay?.0)));
-            for (seen, from) in moves.chain(stays) {
+            for (seen, from) in moves.chain(stays).chain(renamed.iter().map(|it| (it.new, it.from))) {
                 places.entry(seen.object).or_default().push(from.clone());
                 count += 1;
             }
@@ -213,11 +253,26 @@ impl Departures {
                 return Err(Error::TooMany);
             }
         }
-        Ok(Self(places))
+        // The last first, since a backup may have been renamed in its turn.
+        renames.sort_unstable_by_key(|(lamport, ..)| std::cmp::Reverse(*lamport));
+        let mut continued = HashMap::new();
+        for (_, old, new) in renames {
+            let last: Line = continued.get(&new).copied().unwrap_or(new);
+            continued.insert(old, last);
+            let earlier = places.get(&old.0).into_iter().chain(places.get(&new.0).filter(|_| new != last));
+            let earlier = Vec::from_iter(earlier.flatten().cloned());
+            places.entry(last.0).or_default().extend(earlier);
+        }
+        Ok(Self { places, continued })
+    }
+
+    /// The object by whose whereabouts the changes to `id` count.
+    fn goes_on_as(&self, id: ObjectId) -> ObjectId {
+        self.continued.get(&(id, 0)).map_or(id, |line| line.0)
     }
 
     fn parents(&self, id: ObjectId) -> impl Iterator<Item = ObjectId> {
-        self.0.get(&id).into_iter().flatten().map(|place| place.parent)
+        self.places.get(&id).into_iter().flatten().map(|place| place.parent)
     }
 
     /// All that has had `name` in one of `dirs`.
@@ -227,7 +282,7 @@ impl Departures {
         let shown = shown.flat_map(|item| view.members_of(item.ino)).flatten().map(|(seen, _)| seen.object);
         let deleted = dirs.iter().flat_map(|dir| view.restorable(*dir, Some(name))).map(|it| it.seen.object);
         let is_there = |place: &Place| dirs.contains(&place.parent) && rules.same(&place.name, name);
-        let moved = self.0.iter().filter(|(_, places)| places.iter().any(is_there)).map(|(id, _)| *id);
+        let moved = self.places.iter().filter(|(_, places)| places.iter().any(is_there)).map(|(id, _)| *id);
         shown.chain(deleted).chain(moved).collect()
     }
 

@@ -13,6 +13,7 @@
 mod bursts;
 mod changes;
 mod deeds;
+mod renamed;
 mod rewind;
 mod route;
 mod then;

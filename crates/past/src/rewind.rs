@@ -75,10 +75,11 @@ impl<'a> Rewind<'a> {
         Self { view, changes, lines: BTreeMap::new() }
     }
 
-    /// The line that a change was to, with its object.
+    /// The line that a change was to, or that this [goes on as](crate::renamed), and the object that the change names.
     pub(crate) fn subject(&self, change: &Change) -> Option<(Line, Object)> {
         let version = if let What::Saved(version) = change.what { version } else { change.seen.version };
-        self.line_of(Seen { version, ..change.seen })
+        let (line, object) = self.line_of(Seen { version, ..change.seen })?;
+        Some((self.changes.continued.get(&line).copied().unwrap_or(line), object))
     }
 
     pub(crate) fn line_of(&self, seen: Seen) -> Option<(Line, Object)> {
@@ -89,7 +90,10 @@ impl<'a> Rewind<'a> {
 
     pub(crate) fn pass(&mut self, change: &Change, is_undone: bool) {
         let Some((line, object)) = self.subject(change) else { return };
-        let rewound = self.lines.entry(line).or_insert_with(|| Rewound::new(&object.branches[line.1]));
+        if !self.lines.contains_key(&line) {
+            self.lines.extend(self.branch(line).map(|branch| (line, Rewound::new(&branch))));
+        }
+        let Some(rewound) = self.lines.get_mut(&line) else { return };
         match (&change.what, is_undone) {
             (What::Saved(version), true) => rewound.undo_save(self.view, &object, change.seen, *version),
             (_, true) => rewound.undo(change),
@@ -205,7 +209,7 @@ impl Rewound {
     fn keep(&mut self, what: &What) {
         self.has_kept_change = true;
         match what {
-            What::Deleted => self.stays_deleted = !self.state.exists,
+            What::Deleted | What::DeletedCopy => self.stays_deleted = !self.state.exists,
             What::Attributes(Some(fields)) => {
                 self.kept_fields.retain(|kept| !fields.iter().any(|it| it.is_of_same_field(kept)));
                 self.kept_fields.extend_from_slice(fields);
@@ -222,7 +226,7 @@ impl Rewound {
         match &change.what {
             What::Made => state.exists &= self.has_kept_change,
             What::SavedWhileOpen => self.has_forgotten_version = true,
-            What::Deleted => state.exists |= !self.stays_deleted,
+            What::Deleted | What::DeletedCopy => state.exists |= !self.stays_deleted,
             // Otherwise the move has lost to another, or a later one is kept.
             What::Moved { from, to } | What::Pinned { from, to } if state.place == *to => {
                 state.place = from.clone()

@@ -64,6 +64,11 @@ impl Writer {
         if let Some(nomination) = self.must_name_heir_again.then(|| tree.view().renomination()).flatten() {
             self.write(tree, 0, Vec::new(), Some(FleetChange::Succession(nomination)));
         }
+        for (replaced, by) in tree.take_skipped_replacements() {
+            let committed = committed_state(&tree.view(), tree.rows(), replaced.object);
+            let ops = committed.map(|object| tree.view().putting_back(&object, replaced, &by));
+            self.write_all(tree, &ops.unwrap_or_default());
+        }
         // Only on a committed outcome, since a tentative one may yet turn out otherwise.
         for id in std::mem::take(&mut self.perhaps_lost) {
             let committed = committed_state(&tree.view(), tree.rows(), id);

@@ -97,6 +97,8 @@ pub enum Outcome {
     TakenBack,
     /// Likewise, but it cannot go back, and is where only an administrator can reach it.
     Quarantined,
+    /// The file is not where it was to replace another, so that one is to be put back.
+    ReplaceMetMove,
 }
 
 /// The operation does not follow from those before it. No honest log has one, and it changes nothing.
@@ -158,7 +160,12 @@ pub fn apply(
             Ok(Outcome::Forked)
         }
         Action::Create { .. } => Err(Inapplicable::Duplicate),
-        Action::Write { .. } | Action::Absorb | Action::Keep | Action::Reinstate
+        Action::Write { .. }
+        | Action::Absorb
+        | Action::Keep
+        | Action::Reinstate
+        | Action::PutBack { .. }
+        | Action::Respell { .. }
             if branch.head.body.is_directory() =>
         {
             Err(Inapplicable::WrongKind)
@@ -195,6 +202,22 @@ pub fn apply(
             }
             Ok(outcome)
         }
+        Action::Replace { .. } | Action::Respell { .. } if is_forgotten => Ok(Outcome::AlreadyDone),
+        Action::Replace { to, .. } => {
+            Ok(if branch.is_at(to) { Outcome::Applied } else { Outcome::ReplaceMetMove })
+        }
+        Action::PutBack { deleted_at } => {
+            let is_that_delete = branch.deletion().is_some_and(|it| it.lamport == *deleted_at);
+            Ok(match is_that_delete && branch.head.id == seen.version.id {
+                true => revive(branch, NoteKind::ReplaceMetMove, context),
+                false => Outcome::AlreadyDone,
+            })
+        }
+        Action::Respell { from, to } if branch.is_at(from) && branch.place.name != *to => {
+            branch.respell(to, context.arrival);
+            Ok(Outcome::Applied)
+        }
+        Action::Respell { .. } => Ok(Outcome::AlreadyDone),
         Action::Guard { place, since, passage } => {
             let is_directory = branch.head.body.is_directory();
             let is_inside = |dir| Ok(is_directory && lies_in(dir, op.seen.object, around)?);
@@ -252,7 +275,7 @@ pub fn apply(
         Action::SetAside { .. } if branch.head.id != seen.version.id => Ok(Outcome::AlreadyDone),
         Action::SetAside { from, attrs, to } => {
             let by = context.arrival.by;
-            if (&branch.place, &branch.attrs) != (from, attrs) {
+            if !branch.is_at(from) || branch.attrs != *attrs {
                 branch.note(NoteKind::ChangeMetReplace(to.clone()), by);
             }
             branch.aside = Some(Box::new(Aside { depth: seen.version.depth, to: to.clone(), by }));
@@ -282,7 +305,7 @@ pub fn apply(
             branch.trail.iter_mut().for_each(|trail| trail.has_strayed = false);
             Ok(Outcome::Applied)
         }
-        Action::SavedBy(_) | Action::Backdate { .. }
+        Action::SavedBy(_) | Action::Backdate { .. } | Action::RenamedFrom(_)
             if (branch.head.id, branch.head.id.origin, branch.head.lamport)
                 != (op.seen.version, context.arrival.origin, context.arrival.lamport) =>
         {
@@ -294,6 +317,10 @@ pub fn apply(
         }
         Action::Backdate { saved, .. } => {
             branch.head.by.seconds = context.arrival.by.seconds.min(*saved.max(&0));
+            Ok(Outcome::Applied)
+        }
+        Action::RenamedFrom(version) => {
+            branch.renamed_from = Some(Box::new(*version));
             Ok(Outcome::Applied)
         }
         Action::Heir(heir) => {

@@ -12,7 +12,7 @@ pub(crate) fn delete(branch: &mut Branch, from: &Place, seen: &Version, context:
     if branch.removal().is_some() {
         return Outcome::AlreadyDone;
     }
-    if branch.place != *from {
+    if !branch.is_at(from) {
         // A restored site seals a rename to a backup's name as a delete and an equal file, and may have sealed it as a move.
         if branch.arrival.by.site != by.site || !is_backup_of(&from.name, &branch.place.name) {
             branch.note(NoteKind::DeleteMetMove, by);

@@ -44,7 +44,7 @@ pub(crate) fn relocate(
     }
     let changes_directory = branch.place.parent != to.parent;
     let would_expose = changes_directory && !branch.guarding.admits(passage);
-    if would_expose || removal.is_none() && branch.place != *from {
+    if would_expose || removal.is_none() && !branch.is_at(from) {
         // Nobody asked for a pin, so nobody needs to hear that it was skipped.
         if !pin {
             branch.note(NoteKind::MoveMetMove(to.clone()), context.arrival.by);

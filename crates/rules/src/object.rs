@@ -11,7 +11,7 @@ use std::ops::Range;
 use hawser_model::bulky::Bulky;
 use hawser_model::{
     Absence, Added, AttrChange, Attrs, Barriers, Body, Csn, Genesis, Keeper, Lamport, Name, ObjectId, Origin,
-    Place, SiteId, Time, VersionId,
+    Place, Seen, SiteId, Time, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,9 @@ use crate::guarding::Guarding;
 
 /// How many former places a branch remembers.
 const MAX_FORMER_PLACES: usize = 4;
+
+/// How many former spellings of its name a branch remembers.
+const MAX_SPELLINGS: usize = 8;
 
 /// One file with its forks, or one directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,6 +76,12 @@ pub struct Branch {
     /// See [`hawser_model::Action::Heir`].
     #[serde(with = "Added::<7461>")]
     pub heir: Option<Box<ObjectId>>,
+    /// How else its name has been [spelt](hawser_model::Action::Respell) since it came to its place, the latest last.
+    #[serde(with = "Added::<6411>")]
+    pub spellings: Vec<Name>,
+    /// See [`hawser_model::Action::RenamedFrom`].
+    #[serde(with = "Added::<6412>")]
+    pub renamed_from: Option<Box<Seen>>,
 }
 
 /// A version that was renamed to make way for its successor, and goes on as a file of its own.
@@ -251,6 +260,8 @@ pub enum NoteKind {
     DeleteMetKeep,
     /// A file of this name in this directory was lost with its site's disks, and had no earlier version.
     LostFile(Name),
+    /// A move over this file was skipped, so its delete was undone.
+    ReplaceMetMove,
 }
 
 impl Object {
@@ -395,7 +406,23 @@ impl Branch {
             doubts: Vec::new(),
             absence: None,
             heir: None,
+            spellings: Vec::new(),
+            renamed_from: None,
         }
+    }
+
+    /// Whether it is still where somebody saw it, though its name may be spelt otherwise now.
+    pub fn is_at(&self, seen: &Place) -> bool {
+        self.place.parent == seen.parent
+            && (self.place.name == seen.name || self.spellings.contains(&seen.name))
+    }
+
+    /// Spells its name otherwise.
+    pub(crate) fn respell(&mut self, name: &Name, arrival: Arrival) {
+        let mut spellings = std::mem::take(&mut self.spellings);
+        spellings.push(self.go_to(Place { parent: self.place.parent, name: name.clone() }, arrival).name);
+        spellings.retain(|former| former != name);
+        self.spellings = spellings.split_off(spellings.len().saturating_sub(MAX_SPELLINGS));
     }
 
     /// The delete that covers the whole branch, if there is one.
@@ -456,6 +483,7 @@ impl Branch {
             });
         }
         self.arrival = arrival;
+        self.spellings.clear();
         left
     }
 

@@ -58,6 +58,7 @@ pub(crate) fn fork<'a>(
     fork.guarding = sibling.guarding.for_fork();
     fork.fork = Some((fork.head.id, seen.position()));
     fork.pinned_from = sibling.pinned_from.clone();
+    fork.spellings = sibling.spellings.clone();
     fork.trail = sibling.trail.clone();
     fork.trail.iter_mut().for_each(|trail| trail.has_strayed = true);
     fork.fallback = (!fork.head.stored).then_some((seen.version.depth, seen.version.id));

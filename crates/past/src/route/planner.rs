@@ -345,9 +345,10 @@ impl<'a> Planner<'a> {
 
     /// Whether the reader may have the bytes of a version, or the names in a directory.
     fn may_have(&self, Wanted { line, state, .. }: &Wanted) -> bool {
-        let (reader, seen) = (self.reader, Seen { object: line.0, version: state.version.id });
+        let newest = self.rewind.branch(*line).map_or(state.version.id, |it| it.head.id);
+        let (reader, seen) = (self.reader, Seen { object: line.0, version: newest });
         let could_read = reader.uid == state.attrs.uid || state.attrs.grants(reader.uid, reader.groups, 0o4);
-        let is_readable = |it: hawser_tree::PastVersion| it.version.id == seen.version && it.is_readable;
+        let is_readable = |it: hawser_tree::PastVersion| it.version.id == state.version.id && it.is_readable;
         reader.uid == 0
             || could_read
                 && (state.version.body.is_directory() || self.view.versions(seen, reader).any(is_readable))

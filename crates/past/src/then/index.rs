@@ -78,6 +78,7 @@ impl Index {
                     true
                 }
                 Action::Create { .. } | Action::Write { .. } | Action::Delete { .. } => false,
+                Action::Respell { .. } => true,
                 action if action.changes_attributes() => true,
                 _ => continue,
             };

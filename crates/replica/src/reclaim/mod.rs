@@ -180,7 +180,8 @@ impl Log<'_> {
                 let mut deleted = object.branches.iter().filter(|it| it.removal().is_some_and(is_by_entry));
                 !object.is_directory()
                     && deleted.any(|branch| {
-                        (branch.head.id, &branch.place) == (op.seen.version, from)
+                        branch.head.id == op.seen.version
+                            && branch.is_at(from)
                             && branch.arrival.csn <= Some(csn)
                     })
             }),

@@ -58,6 +58,7 @@ impl Marks {
             (&op.action, step.outcome),
             (_, Outcome::Forked | Outcome::MoveMetMove | Outcome::DeleteMetEdit | Outcome::DeleteMetMove)
                 | (Action::Move { .. } | Action::OnFork(_), Outcome::Applied)
+                | (Action::Replace { .. }, _)
         );
         let edited = match step.outcome {
             _ if is_aside => 0..0,

@@ -121,6 +121,9 @@ impl Replay {
             self.sum.subtract(Addend::object(id, work.committed()));
         }
         let step = self.apply(tree, Layer::Committed, op, context)?;
+        if let (Action::Replace { replaced, .. }, Outcome::ReplaceMetMove) = (&op.action, step.outcome) {
+            tree.note_skipped_replacement(*replaced, context.arrival);
+        }
         let work = self.work.get_mut(&id).expect("just read");
         let is_move = work.is_moved_by(op);
         match &mut work.base {

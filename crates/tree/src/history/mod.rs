@@ -10,7 +10,7 @@ pub(crate) mod versions;
 use std::collections::BTreeMap;
 
 use hawser_model::{Attrs, Name, NameRules, ObjectId, Place, Seen};
-use hawser_rules::{Branch, Position, Stamp, Version};
+use hawser_rules::{Branch, Object, OldVersion, Position, Stamp, Version};
 
 use crate::local::sketch::Before;
 use crate::shown::index::name_key;
@@ -166,29 +166,78 @@ impl View<'_> {
         self.record(seen.object).base_of_draft(seen)
     }
 
-    /// The newest version on the branch of `seen`, and all that it was made from, newest first.
+    /// The newest version on the branch of `seen`, and all that it was made from, newest first. If the file began by being
+    /// [renamed](Self::renamed_from), the versions that it had until then follow.
     ///
     /// A reader is told only of versions that they own, or could read
     /// in the directory that they were in. What was closed to them later hides all that came before it too.
     pub fn versions(&self, seen: Seen, reader: Reader) -> impl Iterator<Item = PastVersion> {
-        self.versions_if_logged(seen, reader).into_iter().flatten()
+        let earlier =
+            std::iter::successors(self.renamed_from(seen.object), |it| self.renamed_from(it.object));
+        let earlier = earlier.flat_map(|seen| self.versions_until(seen).into_iter().flatten());
+        let earlier = earlier.map(|(old, attrs)| (old, attrs, Standing::Superseded));
+        let parent = self.branch_of(seen).map(|branch| branch.place.parent);
+        let mut reachable = BTreeMap::new();
+        let (mut read_all_since, mut wrote_all_since) = (true, true);
+        self.versions_of_branch(seen).into_iter().flatten().chain(earlier).filter_map(
+            move |(old, attrs, standing)| {
+                read_all_since &= reader.may(&attrs, READ) || reader.uid == attrs.uid;
+                wrote_all_since &= reader.may_recover(&attrs, &[]);
+                let is_reachable = *reachable
+                    .entry(old.parent)
+                    .or_insert_with(|| self.attrs_above(old.parent).all(|dir| reader.may(&dir, SEARCH)));
+                let is_involved = old.version.by.uid == reader.uid
+                    || matches!(standing, Standing::Deleted(by) if by.uid == reader.uid);
+                let is_owner = reader.uid == attrs.uid;
+                let is_readable = is_owner
+                    || wrote_all_since
+                    || is_involved
+                    || matches!(standing, Standing::Current | Standing::Incoming);
+                let directory = if standing == Standing::Current { parent? } else { old.parent };
+                let is_readable =
+                    is_readable && self.was_within_reach(&old.version, &attrs, directory, reader);
+                let is_told = is_reachable && (is_owner || read_all_since);
+                is_told.then_some(PastVersion { version: old.version, attrs, is_readable, standing })
+            },
+        )
     }
 
-    /// A file may have millions, so only their ids are held at once.
-    fn versions_if_logged(&self, seen: Seen, reader: Reader) -> Option<impl Iterator<Item = PastVersion>> {
+    /// The version of another object that `id` began as, by a rename to a backup's name. That is always the older of the two.
+    pub fn renamed_from(&self, id: ObjectId) -> Option<Seen> {
+        let first_saved = |object: &Object, id: ObjectId| {
+            Some(self.find(object, Seen { object: id, version: id.0 })?.version.lamport)
+        };
+        let object = self.object(id)?;
+        let seen = **object.trunk().renamed_from.as_ref()?;
+        let renamed = self.object(seen.object).filter(|it| !it.is_directory())?;
+        (first_saved(&renamed, seen.object) < first_saved(&object, id)).then_some(seen)
+    }
+
+    /// `last` and all that it was made from, newest first. A file may have millions, so only their ids are held at once.
+    fn versions_until(&self, last: Seen) -> Option<impl Iterator<Item = (OldVersion, Attrs)>> {
+        let object = self.object(last.object)?;
+        let end = self.find(&object, last)?.position();
+        let mut line = BTreeMap::from([(end.depth, last.version)]);
+        for old in self.superseded(last.object).filter_map(|old| self.find(&object, old)) {
+            if object.descends(end, old.position()) {
+                line.insert(old.version.depth, old.version.id);
+            }
+        }
+        Some(line.into_values().rev().filter_map(move |version| {
+            let old = self.find(&object, Seen { version, ..last })?;
+            let attrs = object.attrs_of(&old);
+            Some((old, attrs))
+        }))
+    }
+
+    fn versions_of_branch(&self, seen: Seen) -> Option<impl Iterator<Item = (OldVersion, Attrs, Standing)>> {
         let record = self.record(seen.object);
         let object = record.object.clone()?;
         let found = self.find(&object, seen)?;
         let branch = object.branches[found.branch].clone();
         let head = Position { branch: found.branch, depth: branch.head.depth };
-
-        let mut line = BTreeMap::from([(head.depth, branch.head.id)]);
-        for old in self.superseded(seen.object).filter_map(|old| self.find(&object, old)) {
-            if object.descends(head, old.position()) {
-                line.insert(old.version.depth, old.version.id);
-            }
-        }
-        let (faces, parent) = (record.faces(seen.object), branch.place.parent);
+        let versions = self.versions_until(Seen { version: branch.head.id, ..seen })?;
+        let faces = record.faces(seen.object);
         let standing = move |version: &Version| match branch.removal() {
             Some(removal) if version.depth == head.depth => Standing::Deleted(removal.by),
             None if faces.iter().any(|face| face.seen.version == version.id) => Standing::Current,
@@ -201,27 +250,9 @@ impl View<'_> {
             }
             _ => Standing::Superseded,
         };
-        let mut reachable = BTreeMap::new();
-        let (mut read_all_since, mut wrote_all_since) = (true, true);
-        Some(line.into_values().rev().filter_map(move |version| {
-            let old = self.find(&object, Seen { version, ..seen })?;
-            let (attrs, standing) = (object.attrs_of(&old), standing(&old.version));
-            read_all_since &= reader.may(&attrs, READ) || reader.uid == attrs.uid;
-            wrote_all_since &= reader.may_recover(&attrs, &[]);
-            let is_reachable = *reachable
-                .entry(old.parent)
-                .or_insert_with(|| self.attrs_above(old.parent).all(|dir| reader.may(&dir, SEARCH)));
-            let is_involved = old.version.by.uid == reader.uid
-                || matches!(standing, Standing::Deleted(by) if by.uid == reader.uid);
-            let is_owner = reader.uid == attrs.uid;
-            let is_readable = is_owner
-                || wrote_all_since
-                || is_involved
-                || matches!(standing, Standing::Current | Standing::Incoming);
-            let directory = if standing == Standing::Current { parent } else { old.parent };
-            let is_readable = is_readable && self.was_within_reach(&old.version, &attrs, directory, reader);
-            let is_told = is_reachable && (is_owner || read_all_since);
-            is_told.then_some(PastVersion { version: old.version, attrs, is_readable, standing })
+        Some(versions.map(move |(old, attrs)| {
+            let standing = standing(&old.version);
+            (old, attrs, standing)
         }))
     }
 

@@ -373,14 +373,16 @@ impl Tree<'_> {
 
     /// Before a file is renamed to a backup's name, seals a finished save of it that only lingers, as a tick soon would.
     /// In one draft with that save the rename could not be [taken for half of the next](Self::make_backups).
-    /// Likewise before another user renames it or sets its attributes, which would else pass for [the saver's](Edit::author) doing.
+    /// Likewise before another user renames it, saves it or sets its attributes, which would else pass for [the saver's](Edit::author) doing.
     pub(super) fn seal_lingering_save(&mut self, uid: u32, call: &Call, journal: &mut dyn Journal) {
         let view = self.view();
         let (file, is_to_backup) = match call {
             Call::Rename { from, to, .. } => {
                 (view.lookup(from.dir, &from.name), is_backup_of(&from.name, &to.name))
             }
-            Call::SetAttrs { ino, .. } if view.totals().timed_drafts > 0 => (view.stat(*ino), false),
+            Call::SetAttrs { ino, .. } | Call::Save(Save { ino, .. }) if view.totals().timed_drafts > 0 => {
+                (view.stat(*ino), false)
+            }
             _ => return,
         };
         let Ok(file) = file else { return };
@@ -402,7 +404,8 @@ impl Tree<'_> {
         };
         let names_backup =
             || matches!(call, Call::Rename { from, to, .. } if is_fresh_backup(from) || is_fresh_backup(to));
-        if (becomes_backup || is_anothers() && !names_backup())
+        if (becomes_backup || is_anothers())
+            && !names_backup()
             && let Some(id) = record.draft().filter(|id| view.only_lingers(*id))
         {
             self.seal_after_waiting(id, journal);
@@ -413,9 +416,7 @@ impl Tree<'_> {
     /// A new file that is deleted may be a temporary one, and is [kept from other sites](super::last_save) instead.
     pub(super) fn seal_before_ending(&mut self, uid: u32, call: &Call, journal: &mut dyn Journal) {
         let view = self.view();
-        let Some(file) = view.file_ended_by(call).filter(|it| view.unlogged_save(it, uid).is_some()) else {
-            return;
-        };
+        let Some((file, _)) = view.save_ended_by(uid, call) else { return };
         let may_be_temporary = matches!(call, Call::Unlink(..)) && view.object(file.seen.object).is_none();
         if !may_be_temporary
             && !view.is_being_written(file.ino)

@@ -5,11 +5,11 @@
 
 use std::ops::Range;
 
-use hawser_model::{Action, Added, Level, ObjectId, Op, Place, Seen};
+use hawser_model::{Action, Added, Body, Content, Level, ObjectId, Op, Place, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::edit::Edit;
-use super::sketch::{Before, LastClose, Slot};
+use super::sketch::{Before, Hold, LastClose, Slot};
 use crate::history::FLEETING_S;
 use crate::shown::face::Face;
 use crate::{
@@ -35,13 +35,31 @@ pub(crate) struct LastSave {
 }
 
 impl View<'_> {
-    /// The file of whose bytes `call` would leave nothing.
-    pub(super) fn file_ended_by(&self, call: &Call) -> Option<Item> {
+    /// The save that the log lacks, and that the user's `call` would do away with. A user's own changes to a part of a file
+    /// count as one save, and another user's do not.
+    pub(super) fn save_ended_by(&self, uid: u32, call: &Call) -> Option<(Item, LastSave)> {
+        let file = self.file_changed_by(call)?;
+        let last = self.unlogged_save(&file, uid)?;
+        let is_ended = match call {
+            Call::Unlink(..) => true,
+            // An empty file that gives way to another has only kept the name for that, as those of `mktemp` do.
+            _ if last.face.body == Body::File(Content::EMPTY) => false,
+            Call::Save(save) if save.overwrites == Overwrites::Part => {
+                // The users of a database write it together.
+                let is_saved = |hold: Hold| hold.is_awaited() && hold.writing.fate != Fate::Kept;
+                last.face.author.uid != uid && self.hold_on(file.ino).is_none_or(is_saved)
+            }
+            _ => true,
+        };
+        is_ended.then_some((file, last))
+    }
+
+    fn file_changed_by(&self, call: &Call) -> Option<Item> {
         match call {
             Call::Unlink(at, _) | Call::Rename { to: at, mode: RenameMode::Replace, .. } => {
                 self.lookup(at.dir, &at.name).ok()
             }
-            Call::Save(save) if save.overwrites == Overwrites::All => self.stat(save.ino).ok(),
+            Call::Save(save) if save.overwrites != Overwrites::Nothing => self.stat(save.ino).ok(),
             _ => None,
         }
     }
@@ -58,7 +76,10 @@ impl View<'_> {
         }
         let is_companion = Companion::of(&face.place.name).is_some()
             && (slot.hold.is_some() || self.database_of(&face.place).is_some());
-        let is_work = face.body.bytes_apart().is_some() && !is_companion && !is_lock_name(&face.place.name);
+        // What has been emptied, in order to be written again, comes back with the bytes that it had.
+        let is_emptied = face.body == Body::File(Content::EMPTY)
+            && slot.shown_before().is_some_and(|it| it.body != face.body);
+        let is_work = !is_emptied && !is_companion && !is_lock_name(&face.place.name);
         let differs = |before: &Face| (&before.body, before.place.parent) != (&face.body, face.place.parent);
         let stays = || self.draft(record.draft()?).map(|draft| draft.stays);
         (is_work && slot.shown_before().is_none_or(differs)).then(|| LastSave {
@@ -115,12 +136,11 @@ impl Edit<'_, '_> {
             }
         }
         // A conflict copy may have the bytes now, and those of a backup are an old version already.
-        // But a directory is restored with what was deleted from it.
+        // But what is deleted is restored by its name.
         let faces = || slots().flat_map(|slot| slot.now.iter().chain(slot.shown_before()));
         let is_deleted = matches!(call, Call::Unlink(..));
-        let is_kept = |last: &Face| {
-            faces().any(|it| it.body == last.body && (!is_deleted || it.place.parent == last.place.parent))
-        };
+        let is_kept =
+            |last: &Face| faces().any(|it| it.body == last.body && (!is_deleted || it.place == last.place));
         match last.filter(|last| !is_kept(&last.face)) {
             Some(last) if awaits_delete(&last) => {
                 let id = self.tree.view().decoded(last.face.seen.object).draft().expect("it was in a draft");

@@ -22,6 +22,7 @@ mod packages;
 mod plan;
 pub(crate) mod rearrange;
 pub(crate) mod regrant;
+mod renames;
 mod repeat;
 mod replace;
 pub(crate) mod rescue;
@@ -106,8 +107,7 @@ impl Tree<'_> {
         self.hold_unseen(uid, call);
         let replaces = self.view().replaced_by(uid, call);
         let moved_directory = self.note_moved_directories(uid, call);
-        let last_save =
-            self.view().file_ended_by(call).and_then(|file| self.view().unlogged_save(&file, uid));
+        let last_save = self.view().save_ended_by(uid, call).map(|(_, last)| last);
         let mut edit = Edit::new(self, uid);
         let ino = edit.dispatch(call)?;
         edit.keep_for_history(call, last_save);

@@ -107,8 +107,7 @@ impl Edit<'_, '_> {
     }
 
     pub fn remove(&mut self, at: &At, as_directory: bool) -> Result<(), CallError> {
-        let (dir, thing) = self.resolve(at)?;
-        let thing = thing.ok_or(CallError::NotFound)?;
+        let (dir, thing) = self.find(at)?;
         self.unlink(&thing, as_directory)?;
         self.keep_other_sides(&dir, &thing);
         let slots = self.vacate(&dir, &thing, true);
@@ -128,12 +127,16 @@ impl Edit<'_, '_> {
         basis: Option<Basis>,
         just_closed: bool,
     ) -> Result<Ino, CallError> {
-        let (from_dir, source) = self.resolve(from)?;
-        let source = source.ok_or(CallError::NotFound)?;
+        let (from_dir, source) = self.find(from)?;
         let (to_dir, target) = self.resolve(to)?;
         let read = basis.map(|basis| basis.seen);
         match (mode, &target) {
             (RenameMode::NoReplace, Some(_)) => return Err(CallError::Exists),
+            (_, Some(it))
+                if it.ino() != source.ino() && self.tree.header.names.confuse(&it.name, &to.name) =>
+            {
+                return Err(CallError::Exists);
+            }
             (RenameMode::Exchange, None) => return Err(CallError::NotFound),
             // Both names are the same name. That is no change, unless the fleet ignores case.
             (_, Some(target)) if target.ino() == source.ino() => {
@@ -276,6 +279,14 @@ impl Edit<'_, '_> {
         self.first.extend(overwritten.filter_map(|old| view.concealment(old)));
     }
 
+    /// What a name stands for.
+    fn find(&self, at: &At) -> Result<(Directory, Thing), CallError> {
+        let (dir, thing) = self.resolve(at)?;
+        let thing = thing.filter(|it| !self.tree.header.names.confuse(&it.name, &at.name));
+        Ok((dir, thing.ok_or(CallError::NotFound)?))
+    }
+
+    /// What is in the way of a name.
     fn resolve(&self, at: &At) -> Result<(Directory, Option<Thing>), CallError> {
         let dir = self.tree.view().directory(at.dir)?;
         let thing = self.tree.view().thing_named(&dir, &at.name);

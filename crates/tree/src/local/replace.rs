@@ -2,7 +2,7 @@
 //! just had, that name. Any other file that takes a name has only moved there, and stays the file that it was.
 
 use hawser_model::{Level, Name, ObjectId, Seen};
-use hawser_rules::{ends_like_a_backup, is_backup_of};
+use hawser_rules::is_backup_of;
 
 use super::draft::REFILL_MS;
 use super::edit::{Edit, Inode, SlotRef, Source};
@@ -266,7 +266,8 @@ impl Edit<'_, '_> {
         self.put_back(dir, left)
     }
 
-    /// Removes the renamed files among `slots`, and has their inodes go on as other objects in the same places.
+    /// Removes the renamed files among `slots`, and has their inodes go on as new files in the same places.
+    /// As a version of the last backup, one would follow another site's rename of that, and take the place of its bytes.
     pub fn leave_backup(&mut self, slots: &[SlotRef]) {
         let mut moved: Vec<(Directory, Face, Inode)> = Vec::new();
         let faces: Vec<_> =
@@ -296,20 +297,12 @@ impl Edit<'_, '_> {
             slots.iter().for_each(|slot| _ = self.slot(*slot).backups.insert(inode.ino));
             let makers: Vec<Maker> =
                 slots.iter().flat_map(|slot| self.record(*slot).makers.clone()).collect();
-            // The backup that was deleted to make room for this one gets a new version, like any saved file.
-            let mut last = self.vacancies(&dir, &place.name, true);
-            last.retain(|(slot, _)| self.slot(*slot).now.is_none() && !slots.contains(slot));
-            // That would part it from an equal file that it has merged with.
-            let has_merged = self.tree.view().thing(inode.ino).is_ok_and(|it| it.faces.len() > 1);
-            let backup = if last.is_empty() || has_merged || !ends_like_a_backup(&place.name) {
-                let backup = self.add(place, inode.clone(), None);
-                self.face(backup).pinned_from = pinned_from;
-                backup
-            } else {
-                let last = self.put_back(&dir, &last);
-                self.replace(&dir, &place.name, &last, inode.clone(), None);
-                last[0]
-            };
+            // The backup that was deleted to make room for this one stays deleted, and a later file succeeds this one.
+            for (slot, vacancy) in self.vacancies(&dir, &place.name, true) {
+                self.slot(slot).vacancies[vacancy].uid = None;
+            }
+            let backup = self.add(place, inode.clone(), None);
+            self.face(backup).pinned_from = pinned_from;
             self.record(backup).makers.extend(makers.into_iter().find(|maker| maker.ino == inode.ino));
         }
     }

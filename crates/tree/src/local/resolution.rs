@@ -144,7 +144,10 @@ impl View<'_> {
             (
                 Resolution::Redo,
                 false,
-                ConflictKind::EditDelete | ConflictKind::MoveDelete | ConflictKind::KeepDelete,
+                ConflictKind::EditDelete
+                | ConflictKind::MoveDelete
+                | ConflictKind::KeepDelete
+                | ConflictKind::MoveReplace,
             ) => {
                 self.require_disposable(&item)?;
                 vec![Call::Unlink(at, None)]

@@ -3,7 +3,9 @@
 //! Unless another site has changed one of its objects meanwhile, this changes nothing that is shown:
 //! the operations, put through the rules, give the faces that the draft already had.
 
-use hawser_model::{AccessChange, Action, AttrChange, Barriers, Lamport, ObjectId, Op, Passage, Place, Seen};
+use hawser_model::{
+    AccessChange, Action, AttrChange, Barriers, Lamport, Level, ObjectId, Op, Passage, Place, Seen,
+};
 use hawser_rules::is_backup_of;
 
 use super::claim::is_draft;
@@ -33,6 +35,18 @@ impl Slot {
 }
 
 impl View<'_> {
+    /// Whether a file's name is only spelt as the program that has saved it typed it. A rename by itself is a move.
+    fn is_respelt_by_save(&self, before: &Face, now: &Face) -> bool {
+        let (from, to) = (&before.place, &now.place);
+        from.name != to.name
+            && from.parent == to.parent
+            && self.header.names.same(&from.name, &to.name)
+            && (before.seen, before.ino) != (now.seen, now.ino)
+            && !now.is_directory()
+            && (&before.pinned_from, &now.pinned_from) == (&None, &None)
+            && self.level() >= Level::WHOLE_RENAMES
+    }
+
     /// For a move that has `left` those barriers.
     fn passage_of(&self, left: &Barriers, from: &Place, to: &Place) -> Passage {
         match from.parent == to.parent {
@@ -111,6 +125,7 @@ impl Tree<'_> {
             Some(Op { seen: face.seen, action: Action::Confine(barriers.clone()) })
         };
         ops.extend(Vec::from_iter(changed.filter_map(confine)));
+        ops.extend(self.view().ties_of_renames(&Vec::from_iter(sealed.iter().flat_map(|(_, slots)| slots))));
         // What is still held goes on as a draft. That comes first, since the entry says which drafts have ended.
         let held = sealed.iter().filter(|(_, slots)| slots.iter().any(|(slot, _)| slot.hold.is_some()));
         let (objects, uid) = (Vec::from_iter(held.map(|(object, _)| *object)), draft.uid);
@@ -255,7 +270,9 @@ impl Tree<'_> {
                     }
                 }
                 // The move comes first, so that it takes along a newer version that has yet to land.
-                if before.place != place || before.removed_by != face.removed_by {
+                if view.is_respelt_by_save(before, &face) {
+                    emit(before.seen, Action::Respell { from: before.place.clone(), to: place.name.clone() });
+                } else if before.place != place || before.removed_by != face.removed_by {
                     let (moved, pin) = moves_from(before.place.clone());
                     let guard = moved.as_ref().and_then(|moved| view.guard_for_move(before.seen, moved));
                     [moved, guard, pin].into_iter().flatten().for_each(|action| emit(before.seen, action));

@@ -13,7 +13,7 @@ use hawser_rules::split_extension;
 const MARKERS: [&[u8]; 2] = [b" (conflict from ", b"_(conflict_from_"];
 const TAG_DIGITS: usize = 4;
 
-/// How far below its repository a reference is looked for.
+/// How far below `refs` a reference is looked for.
 const MAX_GIT_DEPTH: usize = 16;
 
 /// So much of a stem is left in any conflict name, however long the site's name and the extension are.
@@ -35,10 +35,10 @@ pub(crate) struct Label<'a> {
     pub tag_format: Option<u8>,
 }
 
-/// Whether a file is one of git's references, given the names of the directories above it, the nearest first.
+/// Whether a file may be one of git's references, given the names of the directories above it, the nearest first.
+/// A bare repository can have any name.
 pub(crate) fn is_among_git_references(above: impl Iterator<Item = Name>) -> bool {
-    let mut outside = above.take(MAX_GIT_DEPTH).skip_while(|name| name.as_bytes() != b"refs");
-    outside.any(|name| name.as_bytes().ends_with(b".git"))
+    above.take(MAX_GIT_DEPTH).any(|name| name.as_bytes() == b"refs")
 }
 
 /// The name for a copy of `wanted`. If it is taken, the next `attempt` gives another.

@@ -252,6 +252,8 @@ pub(crate) struct Touched {
     /// Objects that it has stored, which may have been shown, and which were or are [in flux](Record::is_in_flux).
     pub in_flux: BTreeSet<ObjectId>,
     pub forsaken: Vec<Forsaken>,
+    /// See [`Tree::note_skipped_replacement`].
+    pub replaced_in_vain: Vec<(hawser_model::Seen, crate::Arrival)>,
     pub newcomers: Vec<Newcomer>,
     /// The two lists of drafts have none below these counts. Each entry would otherwise step over all that were sealed before it.
     pub draft_floors: [AtomicU64; 2],
@@ -321,6 +323,7 @@ impl Touched {
         self.moved_ahead.extend(part.moved_ahead);
         self.in_flux.extend(part.in_flux);
         self.forsaken.extend(part.forsaken);
+        self.replaced_in_vain.extend(part.replaced_in_vain);
         self.newcomers.extend(part.newcomers);
         self.conflicts |= part.conflicts;
         self.awaited.absorb(part.awaited);

@@ -190,7 +190,7 @@ impl View<'_> {
     }
 
     /// What keeps a file that is brought back private, if it was deleted behind a barrier that has fallen since.
-    fn closing_of_reinstated(&self, seen: Seen) -> Option<Op> {
+    pub(crate) fn closing_of_reinstated(&self, seen: Seen) -> Option<Op> {
         let Branch { head, attrs, place, .. } = self.branch_of(seen)?;
         let changes = attrs.changes_to(&self.attrs_for_reuse(&head, attrs.clone(), place.parent));
         (!changes.is_empty()).then_some(Op { seen, action: Action::SetAttrs(changes) })

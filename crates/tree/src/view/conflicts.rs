@@ -62,6 +62,8 @@ pub enum ConflictKind {
     ChangeReplace,
     /// One site settled a conflict by keeping this file, and another deleted it. It is kept.
     KeepDelete,
+    /// A move over this file was skipped. It is kept.
+    MoveReplace,
 }
 
 impl Conflict {
@@ -80,6 +82,7 @@ impl ConflictKind {
             Self::EditDelete => "edit-delete",
             Self::MoveDelete => "move-delete",
             Self::KeepDelete => "keep-delete",
+            Self::MoveReplace => "move-replace",
             Self::DirectoryKept => "directory-kept",
             Self::MoveMove => "move-move",
             Self::MoveCycle => "move-cycle",
@@ -96,6 +99,7 @@ impl From<&NoteKind> for ConflictKind {
             NoteKind::DeleteMetEdit => Self::EditDelete,
             NoteKind::DeleteMetMove => Self::MoveDelete,
             NoteKind::DeleteMetKeep => Self::KeepDelete,
+            NoteKind::ReplaceMetMove => Self::MoveReplace,
             NoteKind::DeleteMetContents => Self::DirectoryKept,
             NoteKind::Lost | NoteKind::LostFile(_) => Self::LostSave,
             NoteKind::Recovered => Self::Recovered,

@@ -116,7 +116,9 @@ impl<'a> View<'a> {
 
     /// What a name in a directory stands for.
     pub fn lookup(&self, dir: Ino, name: &Name) -> Result<Item, CallError> {
-        let thing = self.thing_named(&self.directory(dir)?, name).ok_or(CallError::NotFound)?;
+        let thing = self.thing_named(&self.directory(dir)?, name);
+        let thing =
+            thing.filter(|it| !self.header.names.confuse(&it.name, name)).ok_or(CallError::NotFound)?;
         Ok(self.item(&thing))
     }
 
@@ -330,7 +332,11 @@ impl<'a> View<'a> {
             ino: thing.ino(),
             seen: leader.seen,
             mtime: listed.unwrap_or(leader.mtime),
-            ctime: listings.iter().map(|it| it.changed).fold(record.ctime, Time::max),
+            ctime: listings
+                .iter()
+                .map(|it| it.changed)
+                .chain(self.date_to_come(thing))
+                .fold(record.ctime, Time::max),
             atime: record.atime.unwrap_or(leader.mtime),
             author: leader.author.site,
             is_copy: thing.is_copy(),

@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use hawser_model::{Attrs, Content, Name, ObjectId};
+use hawser_model::{Attrs, Content, Name, ObjectId, Seen};
 
 use super::View;
 use crate::shown::conflict_name::{self, Label, Original};
@@ -189,6 +189,13 @@ impl View<'_> {
                     && self.tenants(&dir.members, &self.key(name)).is_empty()
             })
             .expect("a directory has fewer names than there are attempts")
+    }
+
+    /// The name that a version has, or would have, as a conflict copy where its branch is.
+    pub fn name_as_copy(&self, seen: Seen) -> Option<Name> {
+        let object = self.object(seen.object)?;
+        // No name depends on the inode number.
+        Some(self.copy_name(&Face::new(seen.object, &object, &self.find(&object, seen)?, Ino::ROOT), 0))
     }
 
     /// The conflict name that `face` tries after so many others.

@@ -39,6 +39,8 @@ struct Line {
     /// The version that it began with, if it is a fork.
     fork: Option<VersionId>,
     place: Place,
+    /// How else its name has been spelt there.
+    spellings: Vec<Name>,
     /// The operation that brought it to its place.
     arrival: Deed,
     /// The name that it wanted, if it is a pinned copy.
@@ -62,6 +64,11 @@ struct Line {
 }
 
 impl Line {
+    fn is_at(&self, place: &Place) -> bool {
+        let mut names = self.spellings.iter().chain([&self.place.name]);
+        self.place.parent == place.parent && names.any(|name| *name == place.name)
+    }
+
     fn note(&mut self, kind: ConflictKind, by: Deed) {
         self.records.insert((kind, by.site), by.time);
     }
@@ -244,6 +251,7 @@ impl Reference {
             head,
             fork: None,
             place,
+            spellings: Vec::new(),
             arrival,
             pinned_from: None,
             assumed_owner: None,

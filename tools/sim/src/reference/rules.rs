@@ -35,6 +35,12 @@ rules! {
     MoveMetMove => "rule: move skipped, moved elsewhere",
     MoveMetCycle => "rule: move skipped, cycle",
     MoveMetHiddenCycle => "rule: move skipped, cycle through a deleted directory",
+    Replace => "rule: a move replaces a file",
+    ReplaceMetMove => "rule: a move over a file is skipped",
+    PutBack => "rule: what a skipped move replaced is put back",
+    Respell => "rule: a save spells a name otherwise",
+    RespellMetMove => "rule: a new spelling gives way to a move",
+    RenamedFrom => "rule: a file is renamed to a backup's name",
     Delete => "rule: delete",
     DeleteAlreadyDone => "rule: delete already done",
     DeleteMetEdit => "rule: delete keeps an edited file",
@@ -119,6 +125,7 @@ impl Reference {
                 self.lines[index].fork = if forks { Some(*version) } else { line.fork };
                 self.lines[index].pinned_from = line.pinned_from;
                 self.lines[index].journeys = line.journeys;
+                self.lines[index].spellings = line.spellings;
                 self.lines[index].assumed_owner = if is_known { line.assumed_owner } else { Some(deed.uid) };
                 self.add_version(
                     *version,
@@ -149,10 +156,29 @@ impl Reference {
                 }
                 rule
             }
+            Action::Replace { to, .. } if is_known && !line.is_at(to) => Rule::ReplaceMetMove,
+            Action::Replace { .. } => Rule::Replace,
+            Action::PutBack { deleted_at } => {
+                if line.head == seen.version && deleter.is_some_and(|it| it.lamport == *deleted_at) {
+                    self.revive(index, MoveReplace, deed);
+                }
+                Rule::PutBack
+            }
+            Action::Respell { from, .. } if !is_known || !line.is_at(from) => Rule::RespellMetMove,
+            Action::Respell { to, .. } => {
+                let line = &mut self.lines[index];
+                if line.place.name != *to {
+                    line.spellings.push(std::mem::replace(&mut line.place.name, to.clone()));
+                    line.arrival = deed;
+                }
+                Rule::Respell
+            }
+            // Only the history has that.
+            Action::RenamedFrom(_) => Rule::RenamedFrom,
             Action::SetAside { .. } if line.head != seen.version => Rule::SetAside,
             Action::SetAside { from, attrs: seen_attrs, .. } => {
                 self.lines[index].aside = Some((seen.version, deed));
-                if line.place == *from && attrs == *seen_attrs {
+                if line.is_at(from) && attrs == *seen_attrs {
                     return Rule::SetAside;
                 }
                 self.lines[index].note(ChangeReplace, deed);
@@ -377,6 +403,7 @@ impl Reference {
             line.note(MoveMove, line.arrival);
         }
         (line.place, line.arrival, line.pinned_from) = (to, deed, None);
+        line.spellings.clear();
         rule
     }
 
@@ -405,7 +432,7 @@ impl Reference {
             if from == to {
                 return Rule::MoveKeepsDirectory;
             }
-        } else if line.place != *from {
+        } else if !line.is_at(from) {
             if !pin {
                 self.lines[index].note(MoveMove, deed);
             }
@@ -423,6 +450,7 @@ impl Reference {
             line.journeys.push((deed.lamport, passage.clone()));
         }
         (line.place, line.arrival, line.pinned_from) = (to.clone(), deed, pin.then(|| from.name.clone()));
+        line.spellings.clear();
         match (deleter, pin) {
             (Some(_), _) => Rule::MoveRevives,
             (None, true) => Rule::Pin,
@@ -436,7 +464,7 @@ impl Reference {
         if self.deleter(&line).is_some() {
             return Rule::DeleteAlreadyDone;
         }
-        if line.place != *from {
+        if !line.is_at(from) {
             let is_backup =
                 [".bak", ".tmp", "~"].iter().any(|end| line.place.name.as_bytes().ends_with(end.as_bytes()));
             if !(is_backup && line.arrival.site == deed.site) {

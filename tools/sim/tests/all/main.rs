@@ -16,6 +16,7 @@ mod privacy;
 mod reclaiming;
 mod refusals;
 mod rejoining;
+mod renames;
 mod renumbering;
 mod resolving;
 mod revisions;

@@ -1,0 +1,86 @@
+//! Renames that concern two objects.
+//!
+//! Invariant: a rename holds whole or not at all, and a file that is renamed keeps its history.
+//!
+//! An operation changes one object and reads no other, so an entry says how the two belong together:
+//!
+//! - `mv draft hull` is a delete and a move, with an [`Action::Replace`]. If the move is skipped, the primary puts `hull` back.
+//! - `mv hull hull.old` is [a delete and a new file](Tree::make_backups), with an [`Action::RenamedFrom`].
+
+use hawser_model::{Action, Level, Op, Seen};
+
+use super::sketch::{Before, Slot};
+use crate::shown::face::Face;
+use crate::{Arrival, Object, Tree, View};
+
+/// A slot of a draft that is being sealed, and the face that the entry gives it.
+type Sealed = (Slot, Option<Face>);
+
+impl View<'_> {
+    /// What follows a draft's other operations, to tie each file that it deletes to the rename that did so.
+    pub(super) fn ties_of_renames(&self, slots: &[&Sealed]) -> Vec<Op> {
+        let is_deleted = |slot: &&Slot| slot.now.is_none() && !slot.absorbed;
+        let deleted = slots.iter().map(|(slot, _)| slot).filter(is_deleted);
+        let deleted = Vec::from_iter(deleted.filter_map(|slot| Some((slot, slot.shown_before()?))));
+        if deleted.is_empty() || self.level() < Level::WHOLE_RENAMES {
+            return Vec::new();
+        }
+        let mut ops = Vec::new();
+        for (slot, face) in slots.iter().filter_map(|(slot, face)| Some((slot, face.as_ref()?))) {
+            match &slot.before {
+                Before::New => {
+                    let original = deleted
+                        .iter()
+                        .find(|(slot, was)| slot.backups.contains(&face.ino) && was.body == face.body);
+                    ops.extend(
+                        original
+                            .map(|(_, was)| Op { seen: face.seen, action: Action::RenamedFrom(was.seen) }),
+                    );
+                }
+                Before::Shown(before) if before.place != face.place => {
+                    let replaced =
+                        deleted.iter().filter(|(slot, _)| self.was_deleted_from_place_of(slot, face));
+                    ops.extend(replaced.map(|(_, was)| Op {
+                        seen: before.seen,
+                        action: Action::Replace { to: face.place.clone(), replaced: was.seen },
+                    }));
+                }
+                Before::Shown(_) | Before::Unshown(_) => {}
+            }
+        }
+        ops
+    }
+
+    /// Samba renames over a file by deleting it first, so it does not matter which call did that.
+    fn was_deleted_from_place_of(&self, slot: &Slot, face: &Face) -> bool {
+        let last = slot.vacancies.last().zip(self.directory_of(face.place.parent));
+        last.is_some_and(|(left, dir)| left.is_at(self.header.names, &dir, &face.place.name))
+    }
+
+    /// What undoes the delete of `replaced`, given that file's committed state, if that was part of the skipped move `by`.
+    /// Nothing does if another site had deleted it first.
+    pub fn putting_back(&self, committed: &Object, replaced: Seen, by: &Arrival) -> Vec<Op> {
+        let branch = committed.branches.iter().find(|it| it.head.id == replaced.version);
+        let deletion = branch.filter(|it| !it.head.body.is_directory()).and_then(|it| it.deletion());
+        let Some(deletion) = deletion.filter(|it| it.by.site == by.by.site && it.lamport <= by.lamport)
+        else {
+            return Vec::new();
+        };
+        let put_back = Op { seen: replaced, action: Action::PutBack { deleted_at: deletion.lamport } };
+        [put_back].into_iter().chain(self.closing_of_reinstated(replaced)).collect()
+    }
+}
+
+impl Tree<'_> {
+    /// An [`Action::Replace`] has been committed whose move was skipped. Only the primary acts on that.
+    pub fn note_skipped_replacement(&mut self, replaced: Seen, by: Arrival) {
+        if self.view().is_primary() {
+            self.touched.replaced_in_vain.push((replaced, by));
+        }
+    }
+
+    /// Those of this command.
+    pub fn take_skipped_replacements(&mut self) -> Vec<(Seen, Arrival)> {
+        std::mem::take(&mut self.touched.replaced_in_vain)
+    }
+}
