@@ -28,6 +28,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Saves whose file is no longer shown](saves-without-a-file.md)
 - [A limit on depth](depth.md)
 - [Merging large folders without stopping the site](large-merges.md)
+- [Renames that hold whole, and backups that are new files](whole-renames.md)
 - [Names: case, length, and the bare mount point](names.md)
 
 ## Logs and sites

@@ -27,10 +27,10 @@ No operation has changed, nor any name. Change times belong to one site.
 `tests/defects/load/merging-large-folders-stalls-sites.sh`, once each, on four cores of a loaded machine, lightly optimised: the longest save took 25 s before, and 0.37 s after.
 A test in the simulator counts the rows that a command reads, for 1,000 and 4,000 files.
 
+Since level 5, [`stat` does not wait for the walk](whole-renames.md).
+
 ## What is left
 
-- A backup that runs during the walk can miss a new copy. The next one has it.
-- If directories part, and a file's rival is deleted before the walk comes to that name, the file keeps its change time.
 - A copy that was one already gets a new change time too, if the other directory has its name.
 - Counting the conflicts still reads every name in merged directories. That is no command, so it delays only `status` and `conflicts`.
 - Where over 32 directories merge under one name, a command that looks up many names reads them whole.

@@ -1,5 +1,5 @@
 # A restore leaves out young links and empty files in silence
-Status: open
+Status: fixed
 
 **Found by** an independent test of the operator's tools.
 **Promise.** P32; history.md: "A file that is deleted, replaced or emptied leaves its last save, however briefly it lived", and "If anything is left out, it says what and why".
