@@ -71,8 +71,9 @@ fn find(site: &Replica, dir: Ino, name: &str) -> Ino {
     View::new(&site.rows).lookup(dir, &Name::new(name).unwrap()).unwrap().ino
 }
 
-/// A site and the primary, and the commands by which the site's folder merges with the primary's. Each has so many `files`, and every tenth differs.
-fn about_to_merge(files: usize) -> (Replica, Replica, Vec<Command>) {
+/// A site and the primary that have each renamed a folder to `archive`, and the site as it was before that.
+/// Each folder has so many `files`, and every tenth differs.
+fn about_to_merge(files: usize) -> (Replica, Replica, Replica) {
     let (mut site, mut primary) = (Replica::new(VICTIM), Replica::new(PRIMARY));
     let call = |site: &mut Replica, call| {
         site.execute(&Command::Call { uid: 0, call }).unwrap();
@@ -90,22 +91,26 @@ fn about_to_merge(files: usize) -> (Replica, Replica, Vec<Command>) {
     }
     site.trade(&mut primary);
     site.execute(&Command::Land(View::new(&site.rows).wants(None).map(|want| want.seen).collect())).unwrap();
+    let unaware = site.clone();
     for (site, top) in [(&mut site, "ours"), (&mut primary, "theirs")] {
         let (from, to, mode) = (at(Ino::ROOT, top), at(Ino::ROOT, "archive"), RenameMode::Replace);
         call(site, Call::Rename { from, to, mode, basis: None, remover: None, just_closed: false });
     }
-    let said = site.clone().trade(&mut primary.clone()).into_iter();
-    let commands =
-        said.filter_map(|said| if let Message::Batch(it) = said { Some(Command::ingest(it)) } else { None });
-    (site, primary, commands.collect())
+    (site, primary, unaware)
+}
+
+/// What `site` takes in when it trades with `primary`.
+fn news(site: &mut Replica, primary: &mut Replica) -> impl Iterator<Item = Command> + use<> {
+    let said = site.trade(primary).into_iter();
+    said.filter_map(|said| if let Message::Batch(it) = said { Some(Command::ingest(it)) } else { None })
 }
 
 const MERGED_AT: Time = Time(1);
 
 /// The most rows that a command reads for that.
 fn reads_of_merging(files: usize) -> u64 {
-    let (mut site, _, commands) = about_to_merge(files);
-    let mut commands = commands.into_iter();
+    let (mut site, mut primary, _) = about_to_merge(files);
+    let mut commands = news(&mut site.clone(), &mut primary);
     let mut most = 0;
     while let Some(command) = commands
         .next()
@@ -128,7 +133,7 @@ fn reads_of_merging(files: usize) -> u64 {
 #[test]
 fn what_large_folders_rename_has_its_change_time_before_any_tick() {
     const PARTED_AT: Time = Time(2);
-    let (mut site, mut primary, commands) = about_to_merge(2_000);
+    let (mut site, mut primary, mut unaware) = about_to_merge(2_000);
     let run = |site: &mut Replica, now, command: &Command| {
         let executed = execute(&site.rows, now, command);
         executed.reply.unwrap();
@@ -141,7 +146,7 @@ fn what_large_folders_rename_has_its_change_time_before_any_tick() {
     };
     let stat = |site: &Replica, ino| View::new(&site.rows).stat(ino).unwrap();
     let ours = stat(&site, find(&site, Ino::ROOT, "archive"));
-    commands.iter().for_each(|command| run(&mut site, MERGED_AT, command));
+    news(&mut unaware, &mut primary).for_each(|command| run(&mut site, MERGED_AT, &command));
     let deck = find(&site, ours.ino, "deck");
     let mut items = Vec::from_iter(View::new(&site.rows).list_all(deck).map(|it| stat(&site, it.ino)));
     assert!(items.iter().all(|item| item.is_copy == (item.ctime == MERGED_AT)));
@@ -152,11 +157,7 @@ fn what_large_folders_rename_has_its_change_time_before_any_tick() {
     let (from, to, mode) = (at(Ino::ROOT, "archive"), at(Ino::ROOT, "old"), RenameMode::Replace);
     let rename = Call::Rename { from, to, mode, basis: None, remover: None, just_closed: false };
     primary.execute(&Command::Call { uid: 0, call: rename }).unwrap();
-    for said in site.clone().trade(&mut primary) {
-        if let Message::Batch(batch) = said {
-            run(&mut site, PARTED_AT, &Command::ingest(batch));
-        }
-    }
+    news(&mut unaware, &mut primary).for_each(|command| run(&mut site, PARTED_AT, &command));
     let is_dated = |site: &Replica| {
         items.iter().map(|it| stat(site, it.ino)).all(|it| !it.is_copy && it.ctime == PARTED_AT)
     };
