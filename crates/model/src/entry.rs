@@ -158,6 +158,10 @@ impl Entry {
             | Action::RestoredAs(_)
             | Action::CopiedBack
             | Action::OnFork(_)
+            | Action::Replace { .. }
+            | Action::PutBack { .. }
+            | Action::Respell { .. }
+            | Action::RenamedFrom(_)
             | Action::NoteLoss { .. }
             | Action::Stored
             | Action::Dropped

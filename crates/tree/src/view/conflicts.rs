@@ -64,6 +64,8 @@ pub enum ConflictKind {
     KeepDelete,
     /// Two sites gave an extended attribute or a stream different values. The thing has both.
     AttributeAttribute,
+    /// A move over this file was skipped. It is kept.
+    MoveReplace,
 }
 
 impl Conflict {
@@ -82,6 +84,7 @@ impl ConflictKind {
             Self::EditDelete => "edit-delete",
             Self::MoveDelete => "move-delete",
             Self::KeepDelete => "keep-delete",
+            Self::MoveReplace => "move-replace",
             Self::DirectoryKept => "directory-kept",
             Self::MoveMove => "move-move",
             Self::MoveCycle => "move-cycle",
@@ -99,6 +102,7 @@ impl From<&NoteKind> for ConflictKind {
             NoteKind::DeleteMetEdit => Self::EditDelete,
             NoteKind::DeleteMetMove => Self::MoveDelete,
             NoteKind::DeleteMetKeep => Self::KeepDelete,
+            NoteKind::ReplaceMetMove => Self::MoveReplace,
             NoteKind::DeleteMetContents => Self::DirectoryKept,
             NoteKind::Lost | NoteKind::LostFile(_) => Self::LostSave,
             NoteKind::Recovered => Self::Recovered,
