@@ -208,7 +208,7 @@ impl Comparison<'_> {
                 replaced
                     .entry(op.seen.object)
                     .or_default()
-                    .extend(log.former_attributes(&entry, index).into_iter().flatten());
+                    .extend(log.former_attributes(&entry, index).into_iter().flat_map(|undo| undo.changes));
             }
         }
         replaced
