@@ -158,6 +158,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [A fresh machine](fresh-machine.md)
 - [Room is granted at the write](grants.md)
 - [Where the tests' time went](test-time.md)
+- [A test run that can be trusted](dependable-runs.md)
 - [What new testers found](testers.md)
 - [Reading the architecture as a newcomer](reading-the-architecture.md)
 - [Changes to what tests demand, since db3f671](test-changes.md)

@@ -7,9 +7,9 @@
 . "$(dirname "$0")/../../defects/lib.sh"
 out=$T/kept
 mkdir "$out"
-B=$(mnt bergen-1) O=$(mnt oslo-1) S=$(mnt skarv-1)
+B=$(mnt bergen-1) S=$(mnt skarv-1)
 # shellcheck disable=SC2034
-H=$(mnt havsul-1) R=$(mnt terna-1)
+O=$(mnt oslo-1) H=$(mnt havsul-1) R=$(mnt terna-1)
 # That release retires an absent site only when told to give its history up.
 eval "$(sed -n '/^step()/,/^folded_names/{/^folded_names/d; s/retire terna --yes/& --lose-history/; p}' "$(dirname "$0")/../55/make.sh")"
 

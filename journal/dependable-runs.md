@@ -1,0 +1,33 @@
+# A test run that can be trusted
+
+Of sixteen whole runs up to 0ec16ca0, four passed. Two thirds of the chance failures were real bugs, and the rest came from the harness and the machine.
+
+## What changed
+
+| Change | Why | What it gave by itself |
+|---|---|---|
+| `run --repeat N` | A story that was played three to nine times usually admits a race of one in twenty | Not measured |
+| Process ids and mounts for each story | A reused id failed two runs. A story's leftovers also outlived it | Whatever a story leaves now ends with it |
+| A disk for each story | A node gives up history when its disk is nine tenths full, and the host's often is | With 21 of 252 GB free on the host, 22 plays of sound stories failed in three people's runs. Those that were played again held on disks of their own |
+| One budget of nodes | The runner counted gates with `pgrep`, the labs locked places, and a lab's wait ran on the story's 120 s | Not measured |
+| A record of every verdict | Rates of failure came from memory | |
+
+80 stories of the first stage took 2,362 s in all when isolated, against the 3,082 s in `seconds`. Those were different loads, so this shows only that isolation is not grossly slower.
+
+## Wrong turns
+
+- **A story that keeps its places while its lab waits for more** can stop all stories for ever: each holds two, and none gets enough. So `up` gives them back first.
+- **`/run/hawser-editors` was still shared.** Its files are told apart by process ids, which are no longer unique, and two stories of restarts failed by chance. Each story now has its own.
+- A new mount namespace copies every other lab's mounts, and would keep those nodes from unmounting. `isolate` drops them first.
+
+## Not done
+
+- The scripts that take any error for a refusal. `refused` exists, and new scripts use it.
+- The simulator's limit of 120 s is still wall time. At a load of 275, six tests failed by it, on seeds that take a few seconds.
+- The control runs have an option, and have not been played as a whole.
+- `settle` still sleeps.
+
+## Whole runs
+
+| Commit | Machine | Result |
+|---|---|---|
