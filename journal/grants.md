@@ -40,6 +40,8 @@ run of writes waits for top-ups. A node that is cut off from its site takes only
 
 - The charge for the chunks around a write is an estimate. If it is short, the save uses a sixteenth of the reserve, and then waits.
 - A save that only empties a file can still be refused, if the file has over 4 KiB of attributes and the reserve is low. The file keeps its bytes.
+- Compaction closes a piece that is being written, or copies into it. If another program has eaten into the reserve, what that frees does not come back as a grant, and a save waits
+  (`close-waits-after-compaction-takes-its-room`, which a tester found).
 - `Family::Unsaved` is still honoured, for neighbours of the last release.
 
 ## Bugs that it ends

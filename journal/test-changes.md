@@ -597,20 +597,23 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 
 ## Room is granted at the write
 
-Each **awaits a verdict**. All needed a save that is refused after its writes were accepted, which [no longer happens](grants.md).
+The verdicts are a tester's, who wrote none of it. All needed a save that is refused after its writes were accepted, which [no longer happens](grants.md).
 
-| Test | Demanded | Demands now |
-|---|---|---|
-| `full-lone-node-refuses-a-logs-rotation` | A refused `sync` of the log shows that the disk is full | A refused save of another file shows it. The verdict is the same |
-| `dated-name-is-replaced-by-unsaved-file`, `unsaved-file-takes-young-files-name`, `refused-temporary-takes-vacated-name` | The rename is refused | Rename and close succeed, the name has all the bytes, and the disk is still full |
-| `slow-transaction-is-refused-on-full-site` | One commit is kept in memory, and the second refused | Both are refused as "disk is full", and the database is sound without them |
-| `stop-loses-commits-that-wait-for-room` | The commit is confirmed, and survives | The database has exactly the commits that were confirmed. A refusal must be for room. Which happens depends on whether the node has heard of the full disks |
-| `spool-files-fill-the-disk` | A third user's save pushes the spool out, against P32. It was a known failure | That save gets `ENOSPC`, and works after `retention --release` |
-| `an_open_after_a_refused_close_finds_the_last_saved_version`, `a_close_that_was_refused_is_not_saved_by_the_release` | The write succeeds, and the close fails | Both fail. The second writes up to 4 MiB, and not 1, to outrun the grant. The verdicts are the same |
-| `a_handle_that_read_a_refused_save_cannot_patch_what_is_there_instead` | All 4 MiB are accepted, read, and refused at the sync | The first MiB is written before the disks fill, and read. The rest and the sync are refused. The verdict is the same |
-| `commits_that_a_full_site_cannot_save_yet_are_kept_and_no_node_reads_without_them`, now `commits_that_a_full_site_could_not_save_are_refused_and_every_node_agrees` | The commit is kept in memory, and locks other nodes out | It is refused. After a kill of its node, every node and site has just the confirmed commit |
+| Test | Demanded | Demands now | Verdict |
+|---|---|---|---|
+| `full-lone-node-refuses-a-logs-rotation` | A refused `sync` of the log shows that the disk is full | A refused save of another file shows it. The verdict is the same | As strict |
+| `dated-name-is-replaced-by-unsaved-file`, `unsaved-file-takes-young-files-name`, `refused-temporary-takes-vacated-name` | The rename is refused | Rename and close succeed, the name has all the bytes, and the disk is still full | Stricter: a success with every byte, in place of a refusal |
+| `slow-transaction-is-refused-on-full-site` | One commit is kept in memory, and the second refused | Both are refused as "disk is full", and the database is sound without them | An allowed trade: an honest refusal for a commit that was only in memory. The refusal now comes before the pause, so the pause tests little |
+| `stop-loses-commits-that-wait-for-room` | The commit is confirmed, and survives | The database has exactly the commits that were confirmed. A refusal must be for room. Which happens depends on whether the node has heard of the full disks | Was weaker: after a refusal, nothing was left for the stop to save. Tightened, and now as strict: an open file's accepted writes must survive the stop, and a commit must be refused once the node has heard |
+| `spool-files-fill-the-disk` | A third user's save pushes the spool out, against P32. It was a known failure | That save gets `ENOSPC`, and works after `retention --release` | An allowed trade: an honest refusal. Nothing tells a spool's deletes from those that P32 protects against, so both scripts could not hold. Both outcomes are demanded exactly |
+| `an_open_after_a_refused_close_finds_the_last_saved_version`, `a_close_that_was_refused_is_not_saved_by_the_release` | The write succeeds, and the close fails | Both fail. The second writes up to 4 MiB, and not 1, to outrun the grant. The verdicts are the same | As strict, by reading |
+| `a_handle_that_read_a_refused_save_cannot_patch_what_is_there_instead` | All 4 MiB are accepted, read, and refused at the sync | The first MiB is written before the disks fill, and read. The rest and the sync are refused. The verdict is the same | As strict, by reading. What is read may be any prefix of at least the MiB that was accepted |
+| `commits_that_a_full_site_cannot_save_yet_are_kept_and_no_node_reads_without_them`, now `commits_that_a_full_site_could_not_save_are_refused_and_every_node_agrees` | The commit is kept in memory, and locks other nodes out | It is refused. After a kill of its node, every node and site has just the confirmed commit | An allowed trade, by reading, and stricter by the kill |
+| `disk-without-inodes-raises-no-alarm` | It ended early if its second save worked, which a grant now lets it do | One of its two saves is refused, and the alarm is raised | Had become weaker with no edit. Tightened by the tester |
+| `the_room_that_was_set_aside_for_a_dead_node_comes_back` (new) | Saves until one is refused | 120 MiB of saves | As strict about the grant. The first form met K72's wait, which the last release has too |
 
 ## With the proof of bytes
 
 | Test | Change | Verdict |
+|---|---|---|
 | `mirror-takes-lost-file-for-deleted`, `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence` | They need a save that is lost whole, and got it from one bad sector, which was a bug. The pack now loses all from that sector on. Stories and verdicts are unchanged | Awaits a verdict |

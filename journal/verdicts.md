@@ -419,3 +419,18 @@ Each run was made once, unless a count is given.
 ## Fixes after 58dd9710 without a verdict
 
 No independent test has reported on the three fixes for SQLite, those of `restore --at` and of the mirror's memory, or the reading of buckets at a retirement.
+
+## Grants of room (an independent test of 8d000bc7)
+
+On disks of 200 and 256 MiB that another program filled. Each run was made once, unless a count is given. No new loss or wrong answer was found.
+
+- **A close can wait though its room was granted** (`close-waits-after-compaction-takes-its-room`: shows 20 of 20, and the control passes). Compaction frees the rest of a piece that is being written.
+  The bytes survive a clean stop. In the story that first showed it, 0ec16ca0 refused the close and lost them.
+- **One node full and one down:** a write waits until there is room, and its program can be killed. That is K72, and 0ec16ca0 waits too, also for a small save. Reads, deletes and emptying went on.
+- **P6 held** for SQLite in three modes, git, rsync, saves by backup and in place, and scattered writes, at four levels of free space, on one node and on three. Every database had exactly its confirmed rows.
+  0ec16ca0 accepted scattered writes and lost them at the close, and left a database unreadable after a rollback until there was room.
+- **A cost:** scattered writes that are refused half-way leave a conflict copy, which takes room. The file keeps its old version. Near the brim, more of the later saves were refused than with 0ec16ca0.
+- **Faults:** accepted writes were saved after a full neighbour's restart, beside a paused one, and at a clean stop with every disk full. A cut-off node's write of 8 MiB waited, and was whole afterwards.
+- **Beside 0ec16ca0** a close waits for full neighbours, as the manual says, and so does another node's rename of that file. If the writer's node then crashes, the rename goes through with the part that was synced.
+- On a full lone node, a closed database in WAL mode cannot be opened, with either program.
+- Not tried: Samba, NFS, mappings, buckets, power cuts, and disks with over 4 GiB free. The changed e2e tests were read, and not run.
