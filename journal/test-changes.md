@@ -599,7 +599,8 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 
 | Test | Change | Verdict |
 |---|---|---|
-| `mirror-takes-lost-file-for-deleted`, `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence` | They need a save that is lost whole, and got it from one bad sector, which was a bug. The pack now loses all from that sector on. Stories and verdicts are unchanged | Awaits a verdict |
-| `retiring-is-refused-for-versions-site-never-had`, `retiring-is-refused-for-what-third-site-gave-up` | They demanded the guess that an absent site lacks what a full disk has given up, which is K17. With the same story they now demand a refusal that names exactly those versions, and that `--lose-history` then works. The controls still demand a retirement with no flag | Awaits a verdict |
-| Five assertions in `content/tests/store/recovery.rs` | They ask `prove` where they asked `find_damage_in`, and expect the same | Awaits a verdict |
-| `new-disk-in-site-of-two-never-catches-up` | It ended at the advice to recover. It now follows that, and goes on to its verdict | Awaits a verdict |
+| `mirror-takes-lost-file-for-deleted`, `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence` | They need a save that is lost whole, and got it from one bad sector, which was a bug. The pack now loses all from that sector on. Stories and verdicts are unchanged | Weaker, and now tightened: no script had the bad sector any more, and with it `backup-fails-for-ever-after-lost-save` fails. Four play it again, as `mirror-takes-damaged-file-for-deleted`, `mirror-brings-damaged-file-back-in-the-open`, `backup-leaves-out-damaged-save-in-silence` and the known failure `backup-keeps-failing-for-damaged-save`. The dismissed one cannot: its `settle` waits for equal trees, and the author now shows the damaged file. By hand, its pass mends both files |
+| `retiring-is-refused-for-versions-site-never-had`, `retiring-is-refused-for-what-third-site-gave-up` | They demanded the guess that an absent site lacks what a full disk has given up, which is K17. With the same story they now demand a refusal that names exactly those versions, and that `--lose-history` then works. The controls still demand a retirement with no flag | An allowed trade: a loss for an honest refusal. The verdicts are exact |
+| Five assertions in `content/tests/store/recovery.rs` | They ask `prove` where they asked `find_damage_in`, and expect the same | Stricter: a file that is absent or unknown no longer passes for one with no damage |
+| `new-disk-in-site-of-two-never-catches-up` | It ended at the advice to recover. It now follows that, and goes on to its verdict | Stricter. It found `token-just-after-recovery-is-refused` |
+| The control of `retiring-drops-version-of-absent-author` | With Oslo switched off the retirement is now refused, so the control could not be tried. Oslo now stays within reach there. The story is unchanged | By the tester: the same trade |

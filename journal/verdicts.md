@@ -419,3 +419,16 @@ Each run was made once, unless a count is given.
 ## Fixes after 58dd9710 without a verdict
 
 No independent test has reported on the three fixes for SQLite, those of `restore --at` and of the mirror's memory, or the reading of buckets at a retirement.
+
+## An independent test of the proof of bytes (18f2328c to dbdc7fa1)
+
+Each run was made once, unless a count is given. No loss or wrong answer was found.
+- **Repeats.** Eight new, changed or fixed stories held 20 times of 20. `new-disk-in-site-of-two-never-catches-up` held 15 times: [a race after `recover`](bugs/token-just-after-recovery-is-refused.md), which is mended.
+- **A regression that a changed test hid:** [backups keep failing](bugs/backup-keeps-failing-for-damaged-save.md) after one bad sector in an unsent save. 0ec16ca0 has it too if the sector lies further back. It is open.
+- **P1, P30: held** in 9 runs at a cut-off site of three. While all nodes saved, one had its packs damaged and its index deleted, one was rolled back and one wiped, in four of the six orders.
+- **A bucket that was dead, or hung,** at a primary of three nodes: new files landed, local saves went on, and an edit of an offloaded file stayed `tentative`. Afterwards `wait` returned, and all nodes had the bytes.
+- **A lost index and bad sectors on a full disk:** the node started, and 5 of 20 files could not be read at first. With room all could, and `verify` passed. 0ec16ca0 did the same.
+- **No false alarm** from `/ready` or `status` under saves on an overloaded machine, with three stalls of 5 s, after a pause of 17 s, or on a full disk. `/ready` also held for an unprivileged node with a private mount, and for 200 requests, 50 at once.
+  A stall of 19 s gave `disk-failed`, which ended by itself.
+- **The price of retiring without a guess:** an absent site's retirement is also refused while another site is away that has saved a file twice without a link. It works when that one is within reach.
+- **Not tried:** a disk that is throttled and not stalled, a bucket that only some nodes reach, mixed releases, and the e2e tests.

@@ -27,8 +27,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (35)
+## Open, and not reached (36)
 
+- [backup-keeps-failing-for-damaged-save](backup-keeps-failing-for-damaged-save.md): Backups keep failing for a damaged save that has been made again
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
 - [crash-after-directory-sync-publishes-empty-file](crash-after-directory-sync-publishes-empty-file.md): A crash after the sync of a directory gives every site an empty file that nobody saved
@@ -65,7 +66,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (856)
+## Fixed (858)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -279,6 +280,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [going-back-replaces-sound-file-with-damaged](going-back-replaces-sound-file-with-damaged.md): Going back to a time puts a damaged version in the place of a sound file
 - [going-back-shows-deleted-secret](going-back-shows-deleted-secret.md): Going back shows a deleted secret in a folder that stays open
 - [going-back-undoes-save-from-before-a-stop](going-back-undoes-save-from-before-a-stop.md): Going back removes a file that was saved before a stop
+- [guard-makes-zipfile-empty-the-archive](guard-makes-zipfile-empty-the-archive.md): A guard makes a script empty the file
 - [half-copied-file-passes-for-whole](half-copied-file-passes-for-whole.md): Half a copied file passed for whole if its length had been set first
 - [handled-signal-does-not-end-append](handled-signal-does-not-end-append.md): While a site lacked its majority, only a signal that kills ended a waiting append
 - [handover-then-retiring-loses-history](handover-then-retiring-loses-history.md): Retiring a site lost the old versions and deleted files that only it had
@@ -867,6 +869,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [temporary-files-make-restore-revive-old-deletes](temporary-files-make-restore-revive-old-deletes.md): `restore` of a folder in which temporary files came and went also brings back what was deleted long before
 - [third-node-gives-up-its-turn](third-node-gives-up-its-turn.md): A program gave up on a database although the nodes were taking turns
 - [three-jobs-overwriting-leave-copies](three-jobs-overwriting-leave-copies.md): Jobs that each overwrite a whole file leave conflict copies
+- [token-just-after-recovery-is-refused](token-just-after-recovery-is-refused.md): A token that is issued just after a recovery is refused
 - [torn-journal-block-stops-lone-node](torn-journal-block-stops-lone-node.md): After a power cut a site's only node never starts again
 - [touch-joins-anothers-writes](touch-joins-anothers-writes.md): `touch` on a file that another program was writing returned before it was durable
 - [tried-backup-takes-live-nodes-locks](tried-backup-takes-live-nodes-locks.md): A copy of a node's disk that is started beside the live site passes for that node, and takes its locks

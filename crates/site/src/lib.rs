@@ -194,6 +194,12 @@ impl Site {
         self.submit_and_show(Order::Replica(command), Cargo::default()).await.into_reply()
     }
 
+    /// Waits until the present leader's era has begun, so that [`View::cold_start`] shows a recovery that has just been made.
+    pub async fn begin_era(&self) {
+        self.ready().await;
+        self.submit(Order::Nothing).await;
+    }
+
     /// Whether this is the first time that `key` has been claimed, in all of the fleet's log that this site holds.
     pub async fn claim(&self, key: [u8; 16]) -> bool {
         self.execute(Command::Fleet(hawser_model::FleetChange::Claim(key))).await.is_ok()

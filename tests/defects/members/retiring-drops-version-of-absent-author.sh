@@ -3,7 +3,7 @@
 # Promise: P38 (a retirement that would lose an old version is refused without --lose-history)
 # Needs: two faults
 # Story: As in retiring-drops-version-that-site-only-fetched, but Oslo, which has lost its disks, is not back when the vessel is retired.
-#   In the control Oslo is only switched off.
+#   In the control Oslo stays within reach.
 # Cause: `lost_at` (crates/wan/src/fetch/history.rs) takes a member that is away to have what it saved.
 # shellcheck source=tests/defects/lib.sh
 . "$(dirname "$0")/../lib.sh"
@@ -20,13 +20,13 @@ must within 90 test ! -e "$S/survey"
 must lab start bergen
 settle
 must lab stop skarv
-must lab stop oslo
+control || must lab stop oslo
 control || must lab wipe oslo
 if ! on bergen-1 site retire skarv --yes >"$T/said" 2>&1; then
     ! control && grep -q lose-history "$T/said" && holds "the retirement is refused"
     untried "$(cat "$T/said")"
 fi
-must lab start oslo
+control || must lab start oslo
 within 20 on bergen-1 restore "$B/survey"
 cmp -s "$T/survey" "$B/survey" || shows "the retirement exited 0, and the deleted survey is gone"
 holds

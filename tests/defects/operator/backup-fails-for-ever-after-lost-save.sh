@@ -16,7 +16,11 @@ must lab cut skarv
 must dd if=/dev/urandom of="$S/survey" bs=1M count=1 conv=fsync
 must lab stop skarv
 packs=("$(data skarv-1)"/content/packs/*.pack)
-control || must truncate -s 400K "${packs[-1]}"
+if [ -n "${ONE_SECTOR:-}" ]; then
+    control || must dd if=/dev/zero of="${packs[-1]}" bs=4096 seek=100 count=1 conv=notrunc
+else
+    control || must truncate -s 400K "${packs[-1]}"
+fi
 must lab start skarv; must lab heal
 must on skarv-1 wait
 

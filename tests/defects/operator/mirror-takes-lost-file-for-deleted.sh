@@ -17,10 +17,12 @@ must lab cut oslo
 for name in new edited; do head -c 1M /dev/urandom >"$T/old/$name"; done
 must pass
 must lab stop oslo
-control || must python3 -c 'import glob, sys
+control || must python3 -c 'import glob, os, sys
 for pack in glob.glob(sys.argv[1] + "/content/packs/*.pack"):
     data = open(pack, "rb").read()
-    for name in sys.argv[2:]: data = data.split(open(name, "rb").read()[1000:1512])[0].ljust(len(data), b"\0")
+    for name in sys.argv[2:]:
+        sector = open(name, "rb").read()[1000:1512]
+        data = data.replace(sector, bytes(512)) if "ONE_SECTOR" in os.environ else data.split(sector)[0].ljust(len(data), b"\0")
     open(pack, "r+b").write(data)' "$(data oslo-1)" "$T"/old/*
 must lab start oslo; must lab heal
 must on oslo-1 wait

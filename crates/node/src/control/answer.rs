@@ -13,6 +13,9 @@ use crate::unsent::Purpose;
 
 pub(super) const READ_BYTES: usize = 4 << 20;
 
+/// How long `recover` waits for the site to take its first change.
+const ERA_BEGINS_WITHIN: Duration = Duration::from_secs(10);
+
 const STARTING: &str = "the node is starting, or looking for the other nodes of its site";
 
 pub(super) const ADMINISTRATORS_ONLY: &str = "only root, or the user who runs the node, may do that";
@@ -128,7 +131,12 @@ pub(super) async fn answer(
         Request::Poison { clear } => serving()?.poison(clear).await.map(Response::Poison),
         Request::PlanRecovery => opened()?.plan_recovery().await.map(Response::Plan),
         Request::Recover(plan) => {
-            opened()?.site.log().recover(&plan).await.map(|()| Response::Done).map_err(text)
+            let site = &opened()?.site;
+            site.log().recover(&plan).await.map_err(text)?;
+            // A token that is issued before this is void. The recovery stands even if this node is slow to catch up.
+            _ = tokio::time::timeout(ERA_BEGINS_WITHIN, site.begin_era()).await;
+            site.log().refresh_group();
+            Ok(Response::Done)
         }
     }
 }
