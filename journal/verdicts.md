@@ -431,4 +431,5 @@ Each run was made once, unless a count is given. No loss or wrong answer was fou
 - **No false alarm** from `/ready` or `status` under saves on an overloaded machine, with three stalls of 5 s, after a pause of 17 s, or on a full disk. `/ready` also held for an unprivileged node with a private mount, and for 200 requests, 50 at once.
   A stall of 19 s gave `disk-failed`, which ended by itself.
 - **The price of retiring without a guess:** an absent site's retirement is also refused while another site is away that has saved a file twice without a link. It works when that one is within reach.
+- **After the mend** that story held 20 times of 20, and so did the three with a bad sector. 74 other stories of retirement, buckets, recovery and readiness held. The five scripts whose damage was changed were played only once.
 - **Not tried:** a disk that is throttled and not stalled, a bucket that only some nodes reach, mixed releases, and the e2e tests.
