@@ -38,7 +38,8 @@ A debug build can leave out one kind of call (`site/src/planted.rs`). `planted-f
 - A pass took names in a hash table's order, so even an exact rehearsal could have taken other steps. Both now go by name.
 - 200 random histories with work on both sides (`dry-run-differs-from-pass`) had no dry run that differed, and three comparisons that failed. Two were false alarms: a save that leaves a conflict copy
   begins a new object, which has never been moved. The third was an old bug of the pass. A directory that was deleted in the tree and moved at the source kept its old name in the memory, and so took a neighbour for its twin.
-- The next 200 had three more failed comparisons, each where the tree had put something else in a deleted thing's place. One is open, and has not been traced: `comparison-fails-after-rename-over-conflict`.
+- The next 200 had three more failed comparisons, each where the tree had put something else in a deleted thing's place. The last, `comparison-fails-after-rename-over-conflict`, was a delete that was still a draft, and so not yet restorable.
+- Dating by arrival made a site that was put back claim old versions for seconds at which it had shown newer ones. A tester found it. Noting only rebuilds would miss old disks, so every cold start is noted (`past/src/then/gaps.rs`).
 - The witnesses were first fields of the tally, which the last release could then not have read. They are a row of their own.
 - `restore-since-goes-by-arrival` steps a clock to stand for time that passes. That is the very case of K48, with the opposite verdict.
 

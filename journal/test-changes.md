@@ -599,11 +599,15 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 
 | Test | Change | Verdict |
 |---|---|---|
-| `previous-versions` | It demanded that a vessel's past show a state of the office that the vessel never had. The story is the same. The vessel's past must now be empty for that second, and it must get the old bytes by `restore --at --to`, which must fail while the link is cut. The browsing, read-only and Samba checks on that second are made at the office. `EIO` for a read in `.hawser/past` whose bytes are out of reach is no longer played | Awaits a verdict |
-| `restore-since-goes-by-arrival` | It steps the office's clock to stand for two hours that pass. A running node now knows that they have not, so the office is restarted before the last restore. The verdicts are the same | Awaits a verdict |
-| `mirror.rs`, the random rounds | Each round also demands that a dry run counts as the pass does | Awaits a verdict |
-| Twelve stories, `answers.rs` and `people.rs`, which run `resolve PATH` to discard a side | Each runs `hawser conflicts` first, since a path that has not been listed is now refused. Nothing else changes | Awaits a verdict |
+| `previous-versions` | It demanded that a vessel's past show a state of the office that the vessel never had. The story is the same. The vessel's past must now be empty for that second, and it must get the old bytes by `restore --at --to`, which must fail while the link is cut. The browsing, read-only and Samba checks on that second are made at the office. `EIO` for a read in `.hawser/past` whose bytes are out of reach is no longer played | **Weaker as written, now as strict.** The empty past is the right answer, and the Samba checks are whole. The `EIO`, and a read in the past that fetches from another site, were dropped: `past-gives-error-for-bytes-out-of-reach` plays both |
+| `restore-since-goes-by-arrival` | It steps the office's clock to stand for two hours that pass. A running node now knows that they have not, so the office is restarted before the last restore. The verdicts are the same | **As strict.** The restart only makes the step stand for time again. The running node's case has its own story, `restore-since-misses-delete-before-clock-jump` |
+| `mirror.rs`, the random rounds | Each round also demands that a dry run counts as the pass does | **Stricter** |
+| Twelve stories, `answers.rs` and `people.rs`, which run `resolve PATH` to discard a side | Each runs `hawser conflicts` first, since a path that has not been listed is now refused. Nothing else changes | **An allowed trade:** an honest refusal for a loss. No check has changed, and `settling-unlisted-conflict-discards-save` demands the refusal |
+
+Seed 224 of the new `dry-run-differs-from-pass` was set apart as a known failure. That weakened no older test, but the fault was new. It is mended, and its script holds.
 
 ## With the proof of bytes
 
+| Test | Change | Verdict |
+|---|---|---|
 | `mirror-takes-lost-file-for-deleted`, `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence` | They need a save that is lost whole, and got it from one bad sector, which was a bug. The pack now loses all from that sector on. Stories and verdicts are unchanged | Awaits a verdict |

@@ -419,3 +419,14 @@ Each run was made once, unless a count is given.
 ## Fixes after 58dd9710 without a verdict
 
 No independent test has reported on the three fixes for SQLite, those of `restore --at` and of the mirror's memory, or the reading of buckets at a retirement.
+
+## An independent test of the checked commands, at 5b0b5fef
+
+Each run was made once, by hand, on one node unless it is about the past.
+- **Held:** a mirror's pass killed three times and run twice at once; a killed dry run; `restore` and `restore --at` killed and run twice at once; all of them on a full disk; a mirror as another user; a memory that 0ec16ca0 made.
+  The tree was small, so some kills came after the end. No node was killed within a step.
+- **New, and mended:** a site that was rebuilt, or put back from an old disk, claimed old versions for seconds at which it had shown newer ones (`rebuilt-site-invents-its-past`, `site-on-old-disk-invents-its-past`).
+  Such a second is now refused. That takes level 5, and trusts the other site's clock. A version whose entry was in the backup and whose bytes were not is still dated by its second landing (by reading).
+- **New, and mended:** `--compare` failed for two seconds after a rename over a file (`comparison-fails-after-rename-over-conflict`). A dry run listed each directory whose date would change, with no reason.
+- **New, and allowed:** beyond the retention `--compare` exits 1 for work done in the tree, where 0ec16ca0 exits 0. It says that the history has no proof. This and the new meaning of `.hawser/past` lacked their upgrade steps.
+- **Not tried:** the past at a site that has joined from a seed or a whole state.

@@ -316,6 +316,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             writer.head.committing &= !cold;
             if *cold {
                 tree.start_cold(writer.head.lamport);
+                crate::log::stops::note(tree);
             }
             // What was right to do in its last life, such as opening an epoch, may not be in this.
             rehearsal::abandon(tree.txn());

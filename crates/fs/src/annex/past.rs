@@ -77,8 +77,8 @@ impl Past {
     /// Refuses a time that the history does not reach, or no longer does.
     async fn visit(&self, second: i64) -> Result<Visit> {
         let (visit, now) = (self.begin(second).await, now());
-        let reached = visit.index.1.earliest(&visit.rows.tree(), now)..=now.parts().0;
-        reached.contains(&second).then_some(visit).ok_or(Errno::NOENT)
+        let is_reached = visit.index.1.reaches(&visit.rows.tree(), now, second);
+        is_reached.then_some(visit).ok_or(Errno::NOENT)
     }
 
     async fn begin(&self, second: i64) -> Visit {

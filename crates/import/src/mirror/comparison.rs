@@ -119,7 +119,10 @@ impl Comparison<'_> {
         let was_in_tree = || {
             let dir = parent.shown.and_then(|dir| view.stat(dir).ok());
             let deleted = dir.iter().flat_map(|dir| view.restorable(dir.seen.object, Some(&name)));
-            let namesakes = deleted.map(|it| it.seen.object).chain(there.as_ref().map(|it| it.seen.object));
+            // A delete of the last seconds is still a draft, and not yet restorable.
+            let leaving = dir.iter().flat_map(|dir| view.vacated_by(dir.seen.object, &name));
+            let gone = deleted.map(|it| it.seen.object).chain(leaving);
+            let namesakes = gone.chain(there.as_ref().map(|it| it.seen.object));
             twin.into_iter().chain(namesakes).any(|it| has_had(&view, it, &body))
         };
         let verdict = match equal {

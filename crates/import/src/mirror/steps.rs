@@ -416,7 +416,7 @@ impl Pass {
             (is_rehearsal && effect == Effect::Added && thing.body.is_directory()).then_some(thing.id),
         );
         let is_listed = changes_tree && (is_rehearsal && !is_implied || effect == Effect::Conflict);
-        if let Some(remark) = remark.or(is_listed.then_some(forecast)) {
+        if let Some(remark) = remark.or(is_listed.then_some(forecast).filter(|it| !it.is_empty())) {
             self.note(&path, Finding::Remark(remark));
         }
         // A save that leaves a conflict copy takes the inode to another object.

@@ -11,6 +11,7 @@ use hawser_model::{Action, Entry, EntryId, Lamport, Name, NameRules, ObjectId, S
 use hawser_replica::{Log, Vector};
 use hawser_tree::{Stamp, View};
 
+use super::gaps::Gaps;
 use crate::changes::{Change, What};
 
 /// At some 150 bytes each. Beyond that the older half is dropped, and with it the times that it served.
@@ -54,15 +55,21 @@ pub struct Index {
     first_second: Option<i64>,
     /// Changes up to then may be missing, here or in the log.
     complete_from: i64,
+    gaps: Gaps,
     truncated: hawser_model::Csn,
 }
 
 impl Index {
     /// Takes in the entries that are new.
     pub fn update(&mut self, log: &Log, view: &View, now: Time) {
+        log.stops().for_each(|second| self.gaps.note_stop(second));
         for (entry, time, arrived) in log.entries_beyond(&self.read.clone(), now) {
+            let is_foreign = entry.id.origin.site != view.site();
+            if let Some(arrived) = arrived {
+                self.gaps.note_entry(arrived, is_foreign.then_some(time.parts().0));
+            }
             let second = match arrived {
-                Some(second) if entry.id.origin.site != view.site() => self.note_arrival(&entry, second),
+                Some(second) if is_foreign => self.note_arrival(&entry, second),
                 _ => time.parts().0,
             };
             // It came with a whole state, so nothing says what this site showed before.
@@ -150,6 +157,11 @@ impl Index {
         self.complete_from.max(now.parts().0.saturating_sub_unsigned(view.retention().as_secs()))
     }
 
+    /// Whether the tree can be shown as it was at `second`.
+    pub fn reaches(&self, view: &View, now: Time, second: i64) -> bool {
+        (self.earliest(view, now)..=now.parts().0).contains(&second) && !self.gaps.contains(second)
+    }
+
     /// The seconds that are worth offering to a user: just before the latest changes and their own, and round times further back.
     pub fn times(&self, view: &View, now: Time, uid: u32) -> Vec<i64> {
         let (earliest, now) = (self.earliest(view, now).max(self.first_second.unwrap_or(0)), now.parts().0);
@@ -158,7 +170,8 @@ impl Index {
         });
         let latest = [None, Some(uid)].into_iter().filter_map(|who| self.latest.get(&who)).flatten();
         let times = BTreeSet::from_iter(latest.map(|second| second.saturating_sub(1)).chain(round));
-        times.into_iter().rev().filter(|time| (earliest..=now).contains(time)).take(MAX_TIMES).collect()
+        let is_known = |time: &i64| (earliest..=now).contains(time) && !self.gaps.contains(*time);
+        times.into_iter().rev().filter(is_known).take(MAX_TIMES).collect()
     }
 
     /// What has been moved into or out of a directory, under one name or any.

@@ -6,6 +6,7 @@
 //! Versions and deletes are read from the tree's rows, and moves and attributes are undone by way of the [`Index`].
 //! So the cost goes by the size of the directory, and not by that of the log.
 
+mod gaps;
 mod index;
 
 use std::cmp::Reverse;

@@ -6,6 +6,7 @@
 pub(crate) mod former;
 pub(crate) mod landings;
 pub(crate) mod segment;
+pub(crate) mod stops;
 pub(crate) mod tail;
 mod times;
 
