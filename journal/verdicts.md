@@ -416,6 +416,14 @@ Each run was made once, unless a count is given.
   A new file that was rotated unsaved is empty at the other site after a crash.
 - A site with two nodes from before these commits and one from after took a removal and a new save. A sync of the directory with an open successor was not tried there.
 
+## An independent test of pruning, at 3b1b9982
+
+No fault was found. Each run was made once, on one node, into a directory. After each step every remaining backup was verified, and the newest was restored and compared.
+- **Killed** at chosen deletes, among the manifests and among the packs. **Twice at once**, beside a running `create`. After a `create` that was killed, and after `--repair`.
+- **With and without a key.** Files from 1 byte to 70 MB, with edits, appends and copies that share chunks with originals that had been deleted and forgotten.
+- **On a full tmpfs and ext4**, `create` fails and says why, and `prune` works. Another user is refused. A site was rebuilt from a pruned place, and had the same tree.
+- **Not tried:** a bucket, two nodes at once, and 0ec16ca0 adding to a pruned place, which [is expected to fail](backup-places.md#pruning).
+
 ## Fixes after 58dd9710 without a verdict
 
 No independent test has reported on the three fixes for SQLite, those of `restore --at` and of the mirror's memory, or the reading of buckets at a retirement.
