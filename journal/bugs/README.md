@@ -2,7 +2,7 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (22)
+## Tried, and still open (21)
 
 - [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
@@ -20,24 +20,21 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [renamed-copy-leaves-name-missing](renamed-copy-leaves-name-missing.md): If a conflict copy is renamed before the primary has the original's bytes, the original's name is missing until they land
 - [restored-site-repeats-renamed-file](restored-site-repeats-renamed-file.md): A restored site repeats a new file that has since been renamed
 - [samba-never-answers-refused-flush](samba-never-answers-refused-flush.md): Samba never answers a flush that has failed
-- [save-under-other-spelling-undoes-move](save-under-other-spelling-undoes-move.md): A save under another spelling undoes another site's move
 - [second-git-gc-takes-vessels-own-commits](second-git-gc-takes-vessels-own-commits.md): After a second `git gc` ashore, a vessel's repository has no commits until the second pack has arrived
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [syncfs-saves-nothing](syncfs-saves-nothing.md): `sync` and `syncfs` succeed, and save nothing
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (36)
+## Open, and not reached (30)
 
 - [backup-keeps-failing-for-damaged-save](backup-keeps-failing-for-damaged-save.md): Backups keep failing for a damaged save that has been made again
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
 - [crash-after-directory-sync-publishes-empty-file](crash-after-directory-sync-publishes-empty-file.md): A crash after the sync of a directory gives every site an empty file that nobody saved
 - [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
-- [equal-saves-drop-one-value](equal-saves-drop-one-value.md): Two sites save equal bytes into one file, and one value of an attribute is hidden
 - [far-chmod-refuses-owners-nfs-save](far-chmod-refuses-owners-nfs-save.md): Another site's chmod refuses the owner's save through NFS
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
-- [merged-folders-hide-one-value](merged-folders-hide-one-value.md): Folders that show as one hide one value of an attribute that both have
 - [mirror-at-restored-site-keeps-what-source-closed](mirror-at-restored-site-keeps-what-source-closed.md): If the whole site that runs `import --mirror` is put back from old disks, later passes can leave open what the source has closed
 - [mirror-brings-lost-file-back-in-the-open](mirror-brings-lost-file-back-in-the-open.md): A mirror brings a lost file back where the source no longer has it
 - [mirror-takes-dismissed-loss-for-delete](mirror-takes-dismissed-loss-for-delete.md): A mirror takes a lost file whose record is closed for a deleted one
@@ -50,23 +47,19 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
 - [pause-hides-new-file-until-saved](pause-hides-new-file-until-saved.md): After a pause, a file that was only created has no name until it is saved
 - [rename-during-pause-parts-file-from-its-save](rename-during-pause-parts-file-from-its-save.md): A rename during a pause parts a file from its save
-- [rescued-backup-gets-next-backups-bytes](rescued-backup-gets-next-backups-bytes.md): A backup that is renamed to keep it gets the bytes of another site's next backup
-- [restore-leaves-attributes-copy](restore-leaves-attributes-copy.md): `restore --at` leaves a later conflict copy of an attribute
-- [restore-leaves-out-young-links-and-empty-files](restore-leaves-out-young-links-and-empty-files.md): A restore leaves out young links and empty files in silence
 - [samba-close-behind-read-undoes-save](samba-close-behind-read-undoes-save.md): A Samba close behind a read undoes the save
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
 - [samba-old-connection-undoes-later-save](samba-old-connection-undoes-later-save.md): An old Samba connection undoes a later save
 - [samba-save-after-lost-connection-gets-the-halfs-bytes](samba-save-after-lost-connection-gets-the-halfs-bytes.md): A Samba client's next save gets the bytes of the half that it had abandoned
 - [samba-write-lands-on-its-own-earlier-write](samba-write-lands-on-its-own-earlier-write.md): A Samba client's write lands on its own earlier write
 - [saved-copy-lets-old-copy-into-the-name](saved-copy-lets-old-copy-into-the-name.md): If a new conflict copy is saved again, an old one can show under the file's name while a newer version is on its way
-- [skipped-move-still-deletes-its-target](skipped-move-still-deletes-its-target.md): A move that is skipped still deletes the file that it was to replace
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
-- [streams-copy-empties-another-stream](streams-copy-empties-another-stream.md): A stream's conflict copy takes the room that another stream's save needs
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
+- [twice-renamed-backup-hides-file](twice-renamed-backup-hides-file.md): A file that gets two backup names in turn is missing elsewhere until its bytes arrive
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (858)
+## Fixed (866)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -238,6 +231,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [empty-file-deletes-previewed-copy](empty-file-deletes-previewed-copy.md): Making an empty file in place of a conflict's original deletes the copy that the program had previewed
 - [empty-namesake-hides-deleted-folder](empty-namesake-hides-deleted-folder.md): A restore of a folder succeeded and brought back no file
 - [emptying-passes-for-the-owners-save](emptying-passes-for-the-owners-save.md): Emptying a file passed for its owner's save
+- [equal-saves-drop-one-value](equal-saves-drop-one-value.md): Two sites save equal bytes into one file, and one value of an attribute is hidden
 - [escapes-in-import-report](escapes-in-import-report.md): A file's name could drive the administrator's terminal
 - [exchange-hides-unseen-version](exchange-hides-unseen-version.md): A stale editor that saved by `RENAME_EXCHANGE` left no copy
 - [exchange-outruns-unsent-writes](exchange-outruns-unsent-writes.md): An exchange published bytes that had been written over in private
@@ -408,6 +402,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [merged-file-is-published-by-second-writer](merged-file-is-published-by-second-writer.md): A second writer's close published half of a merged file
 - [merged-file-regains-removed-attribute](merged-file-regains-removed-attribute.md): An extended attribute that was removed from a merged file came back
 - [merged-files-fsync-stays-at-home](merged-files-fsync-stays-at-home.md): Two programs' holds on a merged file are taken for one
+- [merged-folders-hide-one-value](merged-folders-hide-one-value.md): Folders that show as one hide one value of an attribute that both have
 - [merged-log-loses-a-side](merged-log-loses-a-side.md): Merging a log's sides with `cat` lost one of them
 - [merged-modes-make-anothers-bytes-set-user-id](merged-modes-make-anothers-bytes-set-user-id.md): Merged modes made a colleague's bytes set-user-id
 - [merged-version-passes-for-own](merged-version-passes-for-own.md): A stale editor replaced a version that two sites had chosen
@@ -632,6 +627,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rescue-skips-what-the-lost-primary-had](rescue-skips-what-the-lost-primary-had.md): A rescue left out a save that only a lost primary had received
 - [rescue-takes-half-a-rewrite-for-the-file](rescue-takes-half-a-rewrite-for-the-file.md): A rescue had half a rewrite in place of the saved file
 - [rescue-takes-log-without-its-database](rescue-takes-log-without-its-database.md): A rescue takes a database's log without the database
+- [rescued-backup-gets-next-backups-bytes](rescued-backup-gets-next-backups-bytes.md): A backup that is renamed to keep it gets the bytes of another site's next backup
 - [reset-empties-primary-after-handover](reset-empties-primary-after-handover.md): `reset` emptied the primary's only node after a handover
 - [reset-founds-a-second-site](reset-founds-a-second-site.md): `reset` founded a second site on a guess
 - [reset-of-every-node-never-starts](reset-of-every-node-never-starts.md): A site whose every node was reset never started
@@ -659,11 +655,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-gives-revoked-rights-back](restore-gives-revoked-rights-back.md): A restore gives a revoked right back
 - [restore-goes-ahead-under-writing-workstation](restore-goes-ahead-under-writing-workstation.md): A restore succeeded under a workstation that was writing the file
 - [restore-into-another-users-place](restore-into-another-users-place.md): `restore` put private files into another user's directory of the same name
+- [restore-leaves-attributes-copy](restore-leaves-attributes-copy.md): `restore --at` leaves a later conflict copy of an attribute
 - [restore-leaves-out-file-just-moved-in](restore-leaves-out-file-just-moved-in.md): `restore` of a folder leaves out, in silence, a file that was moved in just before its delete
 - [restore-leaves-out-live-database-log](restore-leaves-out-live-database-log.md): A restore left out a log that its database needed
 - [restore-leaves-out-log-copied-a-second-earlier](restore-leaves-out-log-copied-a-second-earlier.md): A restore leaves out a log that was copied in some time before its database
 - [restore-leaves-out-log-that-was-copied-first](restore-leaves-out-log-that-was-copied-first.md): A restore leaves out a log that was copied in just before its database
 - [restore-leaves-out-rotated-file](restore-leaves-out-rotated-file.md): `restore` of a folder leaves out, in silence, a file that was rotated into it just before its delete
+- [restore-leaves-out-young-links-and-empty-files](restore-leaves-out-young-links-and-empty-files.md): A restore leaves out young links and empty files in silence
 - [restore-locks-team-out-in-silence](restore-locks-team-out-in-silence.md): A restore locks the team out of a file in silence
 - [restore-merges-private-directory](restore-merges-private-directory.md): `restore` merged a private directory into an open one of the same name
 - [restore-overwrites-running-program](restore-overwrites-running-program.md): `restore --version` overwrites a program that is running
@@ -767,6 +765,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [save-is-backdated](save-is-backdated.md): A save was dated before a backup that had taken the old bytes
 - [save-repeated-after-failed-sync-is-lost](save-repeated-after-failed-sync-is-lost.md): A save that was repeated after a failed sync was confirmed, and never reached the disk
 - [save-under-absent-vessels-version-never-commits](save-under-absent-vessels-version-never-commits.md): A save stays tentative, and `wait` hangs, while only an absent vessel has the bytes of the next version
+- [save-under-other-spelling-undoes-move](save-under-other-spelling-undoes-move.md): A save under another spelling undoes another site's move
 - [saved-copy-takes-originals-name](saved-copy-takes-originals-name.md): A file that was saved under the name of a conflict copy which had just been renamed took the original's name
 - [saves-to-displaced-file-vanish](saves-to-displaced-file-vanish.md): Saves to a file that had become a conflict copy went nowhere
 - [saves-to-open-log-never-reach-history](saves-to-open-log-never-reach-history.md): Lines saved to a file that a job holds open never reach the history, so a delete loses them
@@ -804,6 +803,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [site-rebuilt-from-old-seed-plays-primary](site-rebuilt-from-old-seed-plays-primary.md): A site that is rebuilt from its own old seed takes itself for the primary
 - [skipped-disk-succeeds-without-the-file](skipped-disk-succeeds-without-the-file.md): Applying a skipped disk succeeds without the file
 - [skipped-move-exposes-work](skipped-move-exposes-work.md): A skipped move put private work in a public place
+- [skipped-move-still-deletes-its-target](skipped-move-still-deletes-its-target.md): A move that is skipped still deletes the file that it was to replace
 - [slow-bucket-passes-for-dead](slow-bucket-passes-for-dead.md): A read never returned from a bucket that took 6 s to answer
 - [slow-clock-unprotects-yesterdays-version](slow-clock-unprotects-yesterdays-version.md): A clock that falls back lets yesterday's version give way
 - [slow-disks-never-elect](slow-disks-never-elect.md): No leader was elected while syncs took over 2 s
@@ -854,6 +854,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [stranger-fills-log](stranger-fills-log.md): A stranger could fill a node's log
 - [strayed-copy-takes-over-a-draft](strayed-copy-takes-over-a-draft.md): The copy of a strayed edit made its author the one who had deleted it
 - [strayed-edit-loses-its-trail](strayed-edit-loses-its-trail.md): An edit that has followed a script's rename could still be deleted without a copy
+- [streams-copy-empties-another-stream](streams-copy-empties-another-stream.md): A stream's conflict copy takes the room that another stream's save needs
 - [superseded-backup-brings-deleted-file-back](superseded-backup-brings-deleted-file-back.md): A superseded backup delivered a file that had since been deleted
 - [superseded-backup-repeats-its-saves](superseded-backup-repeats-its-saves.md): A superseded backup delivered saves that the fleet had long had
 - [superseded-primary-says-committed](superseded-primary-says-committed.md): A superseded primary calls an undelivered save committed
