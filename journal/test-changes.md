@@ -599,8 +599,8 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 
 | Test | Change | Verdict |
 |---|---|---|
-| `merged-file-regains-removed-attribute-by-other-ways` | The same story. It demanded that removing a merged file's `user.common` end both sites' values, of which only one could be read. It now demands exactly one copy, with the other value | Awaits a verdict |
-| The reference model | It merges attributes with the product's `merge_xattrs`, where it had its own "greater value". The unit tests of `xattr_values.rs` check that function on all small sets | Awaits a verdict |
+| `merged-file-regains-removed-attribute-by-other-ways` | The same story. It demanded that removing a merged file's `user.common` end both sites' values, of which only one could be read. It now demands exactly one copy, with the other value | As strict, and a trade that is allowed: a copy for a hidden value |
+| The reference model | It merges attributes with the product's `merge_xattrs`, where it had its own "greater value". The unit tests of `xattr_values.rs` check that function on all small sets | Was weaker. Tightened: it now asserts by itself that the greatest value has the name, and that none is dropped or made up |
 
 ## With the proof of bytes
 

@@ -419,3 +419,11 @@ Each run was made once, unless a count is given.
 ## Fixes after 58dd9710 without a verdict
 
 No independent test has reported on the three fixes for SQLite, those of `restore --at` and of the mirror's memory, or the reading of buckets at a retirement.
+
+## Sets of values
+
+A tester set, removed and promoted attributes and streams at three sites with cuts, with saves by replacement. No value was lost, all sites agreed, and `restore --at` was exact.
+
+- **A wrong answer that 0ec16ca0 lacks:** on a merged thing, a change at one site brought back a value that another had replaced or removed (`merged-folder-regains-replaced-attribute`).
+- Beside 0ec16ca0, only the new program shows a merged folder's copy.
+- Streams were set on the mount, and not through Samba.

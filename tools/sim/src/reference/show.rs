@@ -140,6 +140,15 @@ impl Reference {
             dissenter = dissenter.or(differs.then_some((AttributeAttribute, version.made.site)));
             attrs.merge_xattrs(&version.attrs);
         }
+        // The product has named the copies. That the greatest value has the name, and that no other is dropped or made up, is checked here.
+        let given = || members.iter().flat_map(|member| self.versions[member].attrs.xattrs.iter());
+        for (name, value) in given() {
+            let greatest = given().filter(|(other, _)| *other == name).map(|(_, value)| value).max();
+            assert_eq!(attrs.xattrs.get(name), greatest, "the greatest value has the name");
+            let is_kept = attrs.xattrs.values().any(|shown| shown == value);
+            assert!(is_kept || !hawser_model::holds_values(name), "merging drops no value");
+        }
+        assert!(attrs.xattrs.values().all(|shown| given().any(|(_, value)| value == shown)));
         records.extend(dissenter);
         attrs.xattrs.remove(MEMBER_XATTR);
         Thing {
