@@ -467,3 +467,11 @@ Each run was made once, by hand, on one node unless it is about the past.
 - **New, and mended:** `--compare` failed for two seconds after a rename over a file (`comparison-fails-after-rename-over-conflict`). A dry run listed each directory whose date would change, with no reason.
 - **New, and allowed:** beyond the retention `--compare` exits 1 for work done in the tree, where 0ec16ca0 exits 0. It says that the history has no proof. This and the new meaning of `.hawser/past` lacked their upgrade steps.
 - **Not tried:** the past at a site that has joined from a seed or a whole state.
+
+## Sets of values
+
+A tester set, removed and promoted attributes and streams at three sites with cuts, with saves by replacement. No value was lost, all sites agreed, and `restore --at` was exact.
+
+- **A wrong answer that 0ec16ca0 lacks:** on a merged thing, a change at one site brought back a value that another had replaced or removed (`merged-folder-regains-replaced-attribute`).
+- Beside 0ec16ca0, only the new program shows a merged folder's copy.
+- Streams were set on the mount, and not through Samba.
