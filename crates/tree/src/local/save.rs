@@ -284,8 +284,9 @@ impl Edit<'_, '_> {
         let mut attrs = before.clone();
         let mtime = changes.iter().filter_map(|change| attrs.apply(change)).last();
         check_growth(&before, &attrs)?;
-        if changes.iter().filter_map(AttrChange::xattr).any(|(name, _)| holds_values(name)) {
-            self.share_values(&thing);
+        let names = || changes.iter().filter_map(AttrChange::xattr).map(|(name, _)| name);
+        if names().any(holds_values) {
+            self.store_copies(&thing, |name| names().any(|changed| changed == name));
         }
         if thing.is_directory() && thing.leader().attrs.loses_barrier(&attrs) {
             self.prepare_to_expose(&thing);
@@ -337,7 +338,7 @@ impl Edit<'_, '_> {
         if kind == ConflictKind::AttributeAttribute
             && let Ok(thing) = self.tree.view().thing(ino)
         {
-            self.share_values(&thing);
+            self.store_copies(&thing, |_| true);
         }
         let is_meant = |note: &&Note| {
             let name = if let NoteKind::LostFile(name) = &note.kind { Some(name) } else { None };

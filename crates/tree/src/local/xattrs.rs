@@ -29,17 +29,33 @@ pub(super) fn check_growth(before: &Attrs, after: &Attrs) -> Result<(), CallErro
 }
 
 impl Edit<'_, '_> {
-    /// Gives each face of a merged thing the values that are shown, if they disagree. Otherwise a copy that exists only in
-    /// what is shown would go with the next change of its attribute, and could not be removed by itself.
-    pub(super) fn share_values(&mut self, thing: &Thing) {
+    /// Where a face of a merged thing has a value that shows as a copy, stores it under the copy's name, if either name `is_meant`.
+    /// Otherwise that copy would go with the next change of its attribute, and could not be removed by itself.
+    /// No face gets another's value, since the rules would take that for a new one, and let it undo another site's change.
+    pub(super) fn store_copies(&mut self, thing: &Thing, is_meant: impl Fn(&[u8]) -> bool) {
         if thing.face_with_other_value().is_none() {
             return;
         }
         let shown = thing.attrs();
+        let only = |name: &Vec<u8>, value: &Vec<u8>| {
+            let mut attrs = Attrs::default();
+            attrs.xattrs.insert(name.clone(), value.clone());
+            attrs
+        };
         for slot in self.slots_of(thing) {
-            self.slot(slot).keep_attrs_of_public_bytes();
-            let values = shown.xattrs.iter().filter(|(name, _)| holds_values(name));
-            self.face(slot).attrs.xattrs.extend(values.map(|(name, value)| (name.clone(), value.clone())));
+            let own = self.face(slot).attrs.clone();
+            for (name, value) in own.xattrs.iter().filter(|(name, _)| holds_values(name)) {
+                let Some(holder) = shown.xattrs.get(name).filter(|it| *it != value) else { continue };
+                let mut both = only(name, holder);
+                both.merge_xattrs(&only(name, value));
+                let Some((copy, _)) = both.xattrs.iter().find(|(other, _)| *other != name) else { continue };
+                if is_meant(name) || is_meant(copy) {
+                    self.slot(slot).keep_attrs_of_public_bytes();
+                    let attrs = &mut self.face(slot).attrs;
+                    attrs.xattrs.remove(name);
+                    attrs.xattrs.insert(copy.clone(), value.clone());
+                }
+            }
         }
     }
 
