@@ -419,3 +419,17 @@ Each run was made once, unless a count is given.
 ## Fixes after 58dd9710 without a verdict
 
 No independent test has reported on the three fixes for SQLite, those of `restore --at` and of the mirror's memory, or the reading of buckets at a retirement.
+
+## Whole renames
+
+A tester played 20 stories in one case-insensitive fleet of three sites with cuts. The same ran on 0ec16ca0, and on two sites with one program each.
+
+- **No loss**, and all sites agreed, for 12 renames over a file against moves, deletes and edits, four saves under other spellings, and three pairs of saves with backups.
+- One save at each of two sites leaves one copy of the drawing and none of its `.bak`. A second save at one site leaves a copy of the `.bak` too, as in 0ec16ca0.
+- **New, and needless:** beside a site with 0ec16ca0, such a pair of saves leaves an `edit-delete` record on the `.bak`. Its bytes are right.
+  And the replaced file is put back, with a record, even if the mover's site has since deleted its replacer.
+- `restore --at` brought 19 of the 20 folders back exactly. In one it left a copy, as 0ec16ca0 does (`restore-leaves-copy-of-edit-after-skipped-move`).
+- No test change awaits a verdict. The split of the helper in `scale.rs` is as strict.
+- **K40: the argument holds** for where the edit lands, since the two series of calls are the same. That the edit is never silent was not tried.
+- **A program that dies after renaming to its backup: the argument holds.** The calls are those of a user's rename, which must travel and must not be undone.
+- Not tried: `restore --by`, Samba, crashes, and raising the level in a mixed fleet.

@@ -54,7 +54,7 @@ and a command that changes a name does that name's part of the walk first. At ot
 
 ## Two that no system could avoid
 
-Neither argument has been checked by anybody else yet, so both stay among the known issues.
+A tester has [checked both arguments](verdicts.md#whole-renames). They have yet to move from the known issues to the limits.
 
 **Renumbering within 2 s of writing (K40).** `write s0; mv s1 s2; mv s0 s1` renumbers drawings. `write tmp; mv hull hull.2; mv tmp hull` saves one and keeps a backup. The calls, their order and their timing are the same,
 and names prove nothing, since a program may call its backup anything. Another site's edit of `s1` belongs at `s2` in the first and at the old name in the second. Any rule that sees only the calls is wrong for one.
