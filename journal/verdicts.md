@@ -475,3 +475,17 @@ A tester set, removed and promoted attributes and streams at three sites with cu
 - **A wrong answer that 0ec16ca0 lacks:** on a merged thing, a change at one site brought back a value that another had replaced or removed (`merged-folder-regains-replaced-attribute`).
 - Beside 0ec16ca0, only the new program shows a merged folder's copy.
 - Streams were set on the mount, and not through Samba.
+
+## Whole renames
+
+A tester played 20 stories in one case-insensitive fleet of three sites with cuts. The same ran on 0ec16ca0, and on two sites with one program each.
+
+- **No loss**, and all sites agreed, for 12 renames over a file against moves, deletes and edits, four saves under other spellings, and three pairs of saves with backups.
+- One save at each of two sites leaves one copy of the drawing and none of its `.bak`. A second save at one site leaves a copy of the `.bak` too, as in 0ec16ca0.
+- **New, and needless:** beside a site with 0ec16ca0, such a pair of saves leaves an `edit-delete` record on the `.bak`. Its bytes are right.
+  And the replaced file is put back, with a record, even if the mover's site has since deleted its replacer.
+- `restore --at` brought 19 of the 20 folders back exactly. In one it left a copy, as 0ec16ca0 does (`restore-leaves-copy-of-edit-after-skipped-move`).
+- No test change awaits a verdict. The split of the helper in `scale.rs` is as strict.
+- **K40: the argument holds** for where the edit lands, since the two series of calls are the same. That the edit is never silent was not tried.
+- **A program that dies after renaming to its backup: the argument holds.** The calls are those of a user's rename, which must travel and must not be undone.
+- Not tried: `restore --by`, Samba, crashes, and raising the level in a mixed fleet.
