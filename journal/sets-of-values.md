@@ -27,6 +27,9 @@ The id of a value is its hash. So a value that is set, replaced and set again co
 The exhaustive test (32 states each for what was seen, wanted and met) failed the first rule. An author who has a value under both names and removes one relies on the other, and another site may have removed just that.
 The first rule guarded only the removal of the copy. Now either stays if it is the last.
 
+A change to a merged thing first wrote every shown value to every face, so that a copy which existed only in the view would outlast the change. A tester showed that the rules take those for new values,
+which undid another site's removal (`merged-folder-regains-replaced-attribute`). The tester's mend moves a face's own value to its copy's name, and gives no face another's.
+
 ## What was kept
 
 `XattrFrom` is still written at level 4, against the plan to delete that. Without it such a fleet would drop every concurrent value until its level is raised. Its cap is part of its meaning, so that stays too.
