@@ -36,6 +36,9 @@ save then waited for ever (`disk-without-inodes-raises-no-alarm`).
 Four small messages a second between each two nodes. A 256th of the disk for each node of the site, and at least one piece of 2 MiB. On a disk of a few hundred megabytes, a long
 run of writes waits for top-ups. A node that is cut off from its site takes only its grant's worth of writes, and then has them wait.
 
+At first the one piece that is always set aside came out of the room for saves. A disk of 192 MiB then took 29 or 30 files of 4 MiB in its third filling, against 30 each time at 0ec16ca0 (four runs each),
+and `deleting_frees_a_full_primary_while_a_vessel_is_away` failed in a whole run. That piece now counts as a part of the reserve.
+
 ## What is left
 
 - The charge for the chunks around a write is an estimate. If it is short, the save uses a sixteenth of the reserve, and then waits.

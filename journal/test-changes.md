@@ -636,3 +636,9 @@ Seed 224 of the new `dry-run-differs-from-pass` was set apart as a known failure
 | `new-disk-in-site-of-two-never-catches-up` | It ended at the advice to recover. It now follows that, and goes on to its verdict | Stricter. It found `token-just-after-recovery-is-refused` |
 | The control of `retiring-drops-version-of-absent-author` | With Oslo switched off the retirement is now refused, so the control could not be tried. Oslo now stays within reach there. The story is unchanged | By the tester: the same trade |
 | Test | Change | Verdict |
+
+## Inode numbers at a rebuilt site
+
+| Test | Change | Verdict |
+|---|---|---|
+| `rebuilt-site-forgets-stale-editor` | Only the setup. It used up inode numbers with empty files that never reached the log, which such files now do, so it could not be tried. It now uses another site's folders. It still demands that the directory's number has changed | Awaits a verdict |

@@ -59,7 +59,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [twice-renamed-backup-hides-file](twice-renamed-backup-hides-file.md): A file that gets two backup names in turn is missing elsewhere until its bytes arrive
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (866)
+## Fixed (867)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -585,6 +585,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rekey-as-root-locks-the-service-out](rekey-as-root-locks-the-service-out.md): `rekey` as root locked the service out
 - [relayed-preview-lacks-moved-backup](relayed-preview-lacks-moved-backup.md): A preview that a third site makes lacks a backup which is not beside its file
 - [relayed-save-is-given-up-behind-cut](relayed-save-is-given-up-behind-cut.md): A relayed save is given up behind a cut
+- [reload-after-restart-leaves-needless-copy](reload-after-restart-leaves-needless-copy.md): An editor that reloads its own save after a restart leaves a needless copy
 - [removed-access-list-opens-file-to-group](removed-access-list-opens-file-to-group.md): Removing an access list gave the group the mask that another site had widened
 - [removed-folder-pushes-its-successor-aside](removed-folder-pushes-its-successor-aside.md): A removed folder came back and took the name of a new, private one
 - [removed-learner-leaves-unreadable-file](removed-learner-leaves-unreadable-file.md): After the removal of a node without a vote, a site showed a file that no node had

@@ -414,7 +414,9 @@ impl Store {
 
     /// How full the disk is.
     pub fn space(&self) -> Result<Space> {
-        Ok(Space::measure(&self.0.dir.0, self.0.reserve.held_bytes(), self.0.reserve_bytes)?)
+        // One piece is always set aside, for what must go on when the disk is full. That is the reserve's purpose, so saves do not pay for it.
+        let held = self.0.reserve.held_bytes() + self.0.granted.bytes().min(hawser_reserve::PIECE_BYTES);
+        Ok(Space::measure(&self.0.dir.0, held, self.0.reserve_bytes)?)
     }
 
     /// Whether the disk can take hardly any more files, whatever room it has. Some file systems set no limit.

@@ -1,6 +1,6 @@
 //! Changes of attributes. Each is for the version that its author saw, and never reaches another owner's.
 
-use hawser_model::{ACCESS_ACL, AttrChange, Attrs, Time};
+use hawser_model::{ACCESS_ACL, AttrChange, Attrs, ObjectId, Time};
 
 use crate::object::{Aside, Branch, LateChange, NoteKind, Object, OldVersion, Position, Stamp, Version};
 use crate::{Context, Outcome};
@@ -51,7 +51,10 @@ pub(crate) fn set_attrs(
 
 /// Leaves a record if a value that the author had not seen becomes a copy. Hands back the modification time, if one is set.
 fn change_newest(branch: &mut Branch, changes: &[AttrChange], by: Stamp) -> Option<Time> {
-    if changes.iter().any(|it| matches!(it, AttrChange::Value(change) if change.displaces(&branch.attrs))) {
+    let displaces =
+        |it: &AttrChange| matches!(it, AttrChange::Value(change) if change.displaces(&branch.attrs));
+    // A record is listed at a name, and the root has none.
+    if changes.iter().any(displaces) && branch.head.id != ObjectId::ROOT.0 {
         branch.note(NoteKind::ValueMetValue, by);
     }
     branch.attrs.apply_all(changes)

@@ -7,9 +7,11 @@
 
 sites bergen skarv
 B=$(mnt bergen-1) S=$(mnt skarv-1)
-# These use up inode numbers, and never reach the log.
-must sh -c "cd '$S' && for i in \$(seq 20); do exec 3>scratch && rm scratch; done"
+# The directory gets its inode number between those of these two sets. A rebuilt site numbers one site's objects after the other's.
+must mkdir "$B"/earlier-{1..20}
+settle
 must mkdir "$S/project"
+must mkdir "$B"/later-{1..20}
 must save "$S/project/hull.dwg" "as built"
 must save "$S/project/deck.dwg" "as built"
 settle

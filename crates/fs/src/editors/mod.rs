@@ -19,7 +19,7 @@ pub(crate) mod removals;
 mod rereadings;
 mod successors;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use hawser_model::{Kind, Name, NodeId, Seen, codec};
@@ -344,7 +344,7 @@ impl Editors {
                 && self.samba_users.note(user, key, sighting)
                 && self.news.len() < MAX_NEWS_BYTES
             {
-                self.news.extend(encode(user, key, sighting));
+                self.news.extend(encode(user, key, sighting, false));
             }
         }
     }
@@ -375,6 +375,8 @@ impl FileSystem {
 /// The sightings of one kind of reader.
 pub(crate) struct Table<R> {
     readers: HashMap<R, Recent<NameKey, Sighting>>,
+    /// The sightings that were proof when they were stored, and are guesses only because later ones may be missing.
+    once_proven: HashSet<(R, NameKey)>,
     may_return: fn(R) -> bool,
     until_sweep: usize,
     file: Option<EditorsFile>,
@@ -384,7 +386,8 @@ pub(crate) struct Table<R> {
 
 impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     fn new(may_return: fn(R) -> bool) -> Self {
-        Self { readers: HashMap::new(), may_return, until_sweep: SWEEP_EVERY, file: None, until_rewrite: 0 }
+        let (readers, once_proven) = Default::default();
+        Self { readers, once_proven, may_return, until_sweep: SWEEP_EVERY, file: None, until_rewrite: 0 }
     }
 
     /// Takes over what the node's last process left in the file, and keeps the table there from now on.
@@ -397,10 +400,13 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     }
 
     fn add(&mut self, mut records: &[u8], replaces: bool) {
-        while let Ok((reader, name, seen, _, tie)) = codec::take_field::<Record<R>>(&mut records) {
+        while let Ok((reader, name, seen, (proven, _), tie)) = codec::take_field::<Record<R>>(&mut records) {
             if replaces || self.get(reader, name).is_none() {
                 // Later records may never have come.
                 self.note(reader, name, Sighting { basis: guess(seen), tie });
+                if proven == Some(seen) {
+                    self.once_proven.insert((reader, name));
+                }
             }
         }
     }
@@ -408,7 +414,10 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     fn batches(&self) -> Vec<Vec<u8>> {
         let mut batches = Vec::<Vec<u8>>::new();
         for (reader, names) in &self.readers {
-            for record in names.iter().map(|(name, sighting)| encode(*reader, *name, *sighting)) {
+            for record in names
+                .iter()
+                .map(|(name, it)| encode(*reader, *name, *it, self.once_proven.contains(&(*reader, *name))))
+            {
                 match batches.last_mut().filter(|batch| batch.len() < BATCH_BYTES) {
                     Some(batch) => batch.extend(record),
                     None => batches.push(record),
@@ -433,19 +442,27 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
         })
     }
 
+    /// Whether there was proof that `reader` had `seen` under `name`, until the node restarted.
+    fn had_proof(&self, reader: R, name: Address, seen: Seen) -> bool {
+        let key = name.in_directory;
+        self.once_proven.contains(&(reader, key))
+            && self.get(reader, key).is_some_and(|it| it.basis.seen == seen)
+    }
+
     /// Returns whether that is news.
     fn note(&mut self, reader: R, name: NameKey, sighting: Sighting) -> bool {
         let names = self.readers.entry(reader).or_insert_with(|| Recent::new(NAMES_PER_PROCESS));
         let earlier = names.insert(name, sighting);
+        let was_proven = self.once_proven.remove(&(reader, name));
         if earlier.is_none() {
             self.until_sweep -= 1;
         }
         if self.until_sweep == 0 {
             self.sweep();
         }
-        let is_news = earlier != Some(sighting);
+        let is_news = earlier != Some(sighting) || was_proven;
         if let Some(file) = self.file.as_ref().filter(|_| is_news) {
-            file.append(encode(reader, name, sighting));
+            file.append(encode(reader, name, sighting, false));
             self.until_rewrite -= 1;
             if self.until_rewrite == 0 {
                 self.rewrite_file();
@@ -457,6 +474,8 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     fn sweep(&mut self) {
         self.until_sweep = SWEEP_EVERY;
         self.readers.retain(|reader, _| (self.may_return)(*reader));
+        self.once_proven
+            .retain(|(reader, name)| self.readers.get(reader).is_some_and(|it| it.get(name).is_some()));
         while self.readers.values().map(Recent::len).sum::<usize>() > MAX_NAMES {
             let largest = self.readers.iter().max_by_key(|(_, names)| names.len());
             let largest = *largest.expect("somebody has those names").0;
@@ -465,11 +484,17 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     }
 }
 
-/// A sighting as it is stored and sent. The fourth field is unused.
+/// A sighting as it is stored and sent. The fourth field has its version again if that is proof, and an unused flag.
 type Record<R> = (R, NameKey, Seen, (Option<Seen>, bool), Tie);
 
-fn encode<R: Serialize>(reader: R, name: NameKey, Sighting { basis, tie }: Sighting) -> Vec<u8> {
-    let (record, mut bytes): (Record<R>, _) = ((reader, name, basis.seen, (None, false), tie), Vec::new());
+fn encode<R: Serialize>(
+    reader: R,
+    name: NameKey,
+    Sighting { basis, tie }: Sighting,
+    was_proven: bool,
+) -> Vec<u8> {
+    let proven = (was_proven || !basis.may_be_outdated).then_some(basis.seen);
+    let (record, mut bytes): (Record<R>, _) = ((reader, name, basis.seen, (proven, false), tie), Vec::new());
     codec::put_field(&mut bytes, &record);
     bytes
 }

@@ -60,8 +60,12 @@ impl Rereadings {
 impl FileSystem {
     /// Call it before `editor` reads the first bytes of `file`, which `thread` has opened.
     pub(super) async fn begin_rereading(&self, editor: Editor, thread: u32, name: Address, file: &Item) {
-        let earlier =
-            self.0.editors.lock().sighting(editor, name).filter(|it| !it.is_first_look_at(file.seen));
+        let earlier = {
+            let editors = self.0.editors.lock();
+            // A process that had this very version has no earlier one, whatever it reads it for.
+            let had_it = editors.processes.had_proof(editor.process, name, file.seen);
+            editors.sighting(editor, name).filter(|it| !had_it && !it.is_first_look_at(file.seen))
+        };
         if let (Some(earlier), &Body::File(content)) = (earlier, &file.body)
             && self.0.site.view().tree().may_hold_foreign_work(file)
         {

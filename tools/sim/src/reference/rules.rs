@@ -360,6 +360,7 @@ impl Reference {
                         let version = self.versions.get_mut(id).expect("just seen");
                         let is_newest = self.lines[version.line].head == *id;
                         if is_newest
+                            && seen.object != ObjectId::ROOT
                             && matches!(change, AttrChange::Value(it) if it.displaces(&version.attrs))
                         {
                             self.lines[version.line].note(AttributeAttribute, deed);
