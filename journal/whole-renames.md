@@ -36,6 +36,9 @@ and the past takes the pair for one move. Guessing the tie from equal bytes woul
 [The walk](large-merges.md) stays, since nothing else shows what had been a copy once directories have parted. While one is under way, `stat` follows it down the one path that it is asked about,
 and a command that changes a name does that name's part of the walk first. At other times it costs the test of one field.
 
+**That was built in e7197a26, and undone.** `stat` followed every walk of every member, which is far more than linear in the members. With 1,500 merged folders (`many-merged-directories-stop-the-link`)
+a save took over 105 s to arrive, against 45 s at 0ec16ca0 beside it, in one run each under load. Its test went with it. K51 is open.
+
 ## Bugs that it ends
 
 | Bug | By |
@@ -50,7 +53,6 @@ and a command that changes a name does that name's part of the walk first. At ot
 | `simulated-rename-onto-fresh-backup-makes-new-file` | Sealing ahead of a rename made its target another file. That was ruled out for only one of the two reasons to seal |
 | `conflict-copy-breaks-bare-repository` (K49) | Git's form of the name beneath any `refs` |
 | `sharp-s-overwrites-a-file-of-format-55` (K22) | Names that are one only by the old folding do not find each other, and the second is refused |
-| K51 | See above. The test is in `tools/sim/tests/all/scale.rs` |
 
 ## Two that no system could avoid
 

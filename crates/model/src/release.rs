@@ -46,8 +46,6 @@ impl Level {
     pub const GRANTS: Self = Self(5);
     /// Adds [`crate::Action::Replace`], [`crate::Action::PutBack`], [`crate::Action::Respell`] and [`crate::Action::RenamedFrom`].
     pub const WHOLE_RENAMES: Self = Self(5);
-    /// Adds the rows by which `stat` gives a new change time to what a merge of large directories has renamed.
-    pub const DATES_OF_MERGES: Self = Self(5);
 }
 
 /// What a program, or a whole site, can work with. It is in every greeting, so it never gains a field.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use hawser_model::{Added, Moment, NameRules, Origin, Time, VersionId};
+use hawser_model::{Moment, NameRules, Origin, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::history::versions::Overlay;
@@ -31,9 +31,6 @@ pub(crate) struct Header {
     pub totals: Totals,
     pub overlay: Overlay,
     pub regime: Regime,
-    /// When directories last merged or parted, for as long as [renamed things](crate::shown::renamed) have yet to be found.
-    #[serde(with = "Added::<6413>")]
-    pub dating_since: Option<Time>,
 }
 
 /// Figures for the whole tree, kept up to date with each change.

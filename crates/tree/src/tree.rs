@@ -52,7 +52,6 @@ impl<'a> Tree<'a> {
             clock_ms: 0,
             new_until_ms: 0,
             shared_places: 0,
-            dating_since: None,
             totals,
             overlay,
             regime,

@@ -4,25 +4,21 @@
 //! **No command reads more than a slice of a folder for this.** A place that a command has touched is compared with
 //! what it was. Directories that merge or part rename things that were not touched, so they leave a [`Walk`], which
 //! the command begins and ticks finish. For example, two copies of an archive merge at once, and a drawing that differs
-//! between them has its conflict name at once. Until the walk has stored its change time, `stat` works that out.
+//! between them has its conflict name at once. Its change time may follow some seconds later, and is the time of that.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::{Level, Name, ObjectId, Time, codec};
+use hawser_model::{Name, ObjectId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::shown::face::Face;
 use crate::shown::index::name_key;
 use crate::shown::record::Record;
-use crate::storage::{Key, Remembered, Table, decode_row, load, side_by_side};
+use crate::storage::{Key, Remembered, Table, decode_row, side_by_side};
 use crate::view::{Directory, Thing};
-use crate::{Ascent, Event, Ino, Tree, View, part_size};
+use crate::{Event, Ino, Tree, View, part_size};
 
 /// This begins the rows of `Table::Meta` that hold the walks, by a hash of their members.
 const ROW: &[u8] = b"walk";
-
-/// This begins the rows of `Table::Meta` that lead from each member of a walk to that.
-const MEMBER_ROW: &[u8] = b"member of walk";
 
 /// The most names that one command looks at, which takes about 10 ms.
 const SLICE: u64 = 512;
@@ -44,23 +40,12 @@ impl Walk {
     fn key(&self) -> Key {
         Key::new().bytes(ROW).bytes(&blake3::hash(&codec::encode(&self.members)).as_bytes()[..16])
     }
-
-    fn keys_of_members(&self) -> impl Iterator<Item = Key> {
-        let own = self.key();
-        self.members
-            .iter()
-            .map(move |member| Key::new().bytes(MEMBER_ROW).version(member.0).bytes(own.as_ref()))
-    }
 }
 
 impl Tree<'_> {
     /// For the end of a command.
     pub(crate) fn date_renamed_things(&mut self) {
         let (before, after) = (View::new(self.txn.below()), self.view());
-        // A walk that came to these places later would no longer find what they had.
-        let overtaken = self.touched.places().take_while(|_| before.header.dating_since.is_some());
-        let overtaken =
-            Vec::from_iter(overtaken.flat_map(|it| before.yet_to_walk(it.parent, &before.key(&it.name))));
         let any_merged = before.header.shared_places + after.header.shared_places > 0;
         let places = BTreeSet::from_iter(self.touched.places_with_rivals(&after, any_merged));
         let (mut renamed, mut was_merged, mut is_merged) =
@@ -93,9 +78,7 @@ impl Tree<'_> {
             is_merged.extend(are);
         }
         renamed.into_iter().for_each(|id| self.date(id));
-        self.date_and_descend(&overtaken);
         if was_merged != is_merged {
-            self.header.dating_since = (self.view().level() >= Level::DATES_OF_MERGES).then_some(self.now);
             was_merged.symmetric_difference(&is_merged).for_each(|members| self.begin_walk(members.clone()));
             self.walk(SLICE);
         }
@@ -113,9 +96,6 @@ impl Tree<'_> {
     fn begin_walk(&mut self, members: Vec<ObjectId>) {
         let walk = Walk { members, member: 1, after: None };
         self.txn.put(Table::Meta, walk.key(), &walk);
-        if self.header.dating_since.is_some() {
-            walk.keys_of_members().for_each(|key| self.txn.put(Table::Meta, key, &()));
-        }
     }
 
     /// Goes on with the walks, for so many `names`.
@@ -128,33 +108,21 @@ impl Tree<'_> {
             let from = walk.after.as_ref().map_or(prefix.clone(), |key| name_key(member, key).successor());
             let rows = view.rows.scan(Table::Names, prefix.as_ref(), from.as_ref()).take(names as usize);
             let keys = Vec::from_iter(rows.map(|(key, _)| Key::split_object(&key).1.to_vec()));
-            let things =
-                Vec::from_iter(keys.iter().flat_map(|key| view.shared_by(&walk.members, member, key)));
+            let things = Vec::from_iter(keys.iter().flat_map(|key| view.shared_by(&walk, key)));
 
             walk.after = keys.last().filter(|_| keys.len() as u64 == names).cloned();
             walk.member += usize::from(walk.after.is_none());
             names = names.saturating_sub(keys.len() as u64 + 1);
             match walk.member < walk.members.len() {
                 true => self.txn.put(Table::Meta, walk.key(), &walk),
-                false => walk
-                    .keys_of_members()
-                    .chain([walk.key()])
-                    .for_each(|key| self.txn.delete(Table::Meta, key)),
+                false => self.txn.delete(Table::Meta, walk.key()),
             }
-            self.date_and_descend(&things);
-        }
-        if self.header.dating_since.is_some() && !self.view().is_dating() {
-            self.header.dating_since = None;
-        }
-    }
-
-    /// For `things` that directories would show together.
-    fn date_and_descend(&mut self, things: &[Thing]) {
-        merged_directories(things).for_each(|members| self.begin_walk(members));
-        for face in things.iter().flat_map(renamed_in) {
-            if let Some(id) = self.view().owner_of(face.ino) {
-                self.date(id);
-                self.touched.add(Event::Inode(face.ino));
+            merged_directories(&things).for_each(|members| self.begin_walk(members));
+            for thing in &things {
+                for face in thing.faces.iter().filter(|face| face.place.name != thing.name) {
+                    self.date(face.seen.object);
+                    self.touched.add(Event::Inode(face.ino));
+                }
             }
         }
     }
@@ -176,52 +144,15 @@ impl View<'_> {
         dir.map_or(Vec::new(), |dir| self.things(&dir, key))
     }
 
-    /// The least change time of a thing that a walk has yet to date.
-    pub(crate) fn date_to_come(&self, thing: &Thing) -> Option<Time> {
-        let since = self.header.dating_since?;
-        let is_renamed = |face: &Face| {
-            let things = self.yet_to_walk(face.place.parent, &self.key(&face.place.name));
-            things.iter().flat_map(renamed_in).any(|it| it.ino == face.ino)
-        };
-        thing.faces.iter().any(is_renamed).then_some(since)
-    }
-
-    /// What the walks of `dir` and of the directories above it find at one of its names. It reads only the way there.
-    fn yet_to_walk(&self, dir: ObjectId, key: &[u8]) -> Vec<Thing> {
-        let (mut way, mut ascent) = (vec![(dir, key.to_vec())], Ascent::default());
-        while let Some(&(inner, _)) = way.last().filter(|(dir, _)| *dir != ObjectId::ROOT)
-            && let Some(face) = self.decoded(ascent.pass(inner)).shown().last()
-        {
-            way.push((face.place.parent, self.key(&face.place.name).into_owned()));
-        }
-        let (mut things, mut walks) = (Vec::new(), BTreeSet::new());
-        for (dir, key) in way.into_iter().rev() {
-            walks.retain(|members: &Vec<ObjectId>| members.contains(&dir));
-            walks.extend(self.walks_of(dir).map(|walk| walk.members));
-            things = Vec::from_iter(walks.iter().flat_map(|members| self.shared_by(members, dir, &key)));
-            walks = merged_directories(&things).collect();
-        }
-        things
-    }
-
-    fn walks_of(&self, member: ObjectId) -> impl Iterator<Item = Walk> {
-        let prefix = Key::new().bytes(MEMBER_ROW).version(member.0);
-        let rows = self.rows.scan(Table::Meta, prefix.as_ref(), prefix.as_ref());
-        rows.filter_map(move |(key, _)| load(self.rows, Table::Meta, &key[prefix.as_ref().len()..]))
-    }
-
-    /// What `members` would show together at a name of `one` of them, if another has that too.
-    fn shared_by(&self, members: &[ObjectId], one: ObjectId, key: &[u8]) -> Vec<Thing> {
-        match self.tenants(members, key).len() > self.tenants(&[one], key).len() {
+    /// What the walk's members would show together at a name of its present one, if another has that too.
+    fn shared_by(&self, walk: &Walk, key: &[u8]) -> Vec<Thing> {
+        let own = self.tenants(&walk.members[walk.member..][..1], key).len();
+        match self.tenants(&walk.members, key).len() > own {
             // No name depends on the directory's number.
-            true => self.things(&Directory { ino: Ino::ROOT, members: members.to_vec() }, key),
+            true => self.things(&Directory { ino: Ino::ROOT, members: walk.members.clone() }, key),
             false => Vec::new(),
         }
     }
-}
-
-fn renamed_in(thing: &Thing) -> impl Iterator<Item = &Face> {
-    thing.faces.iter().filter(|face| face.place.name != thing.name)
 }
 
 fn names_of(things: &[Thing]) -> BTreeMap<Ino, Name> {
