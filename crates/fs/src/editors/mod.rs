@@ -19,7 +19,7 @@ pub(crate) mod removals;
 mod rereadings;
 mod successors;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use hawser_model::{Kind, Name, NodeId, Seen, codec};
@@ -239,6 +239,9 @@ impl Editors {
         let Some(editor) = editor else { return };
         let has_unread = self.saving_unread.remove(&(editor.process, name.in_directory)).is_some();
         let basis = Basis { seen, may_be_outdated: tie == Tie::Opened || has_unread };
+        if tie == Tie::Used {
+            self.saves(editor, name, seen);
+        }
         self.note(editor, name, Sighting { basis, tie });
     }
 
@@ -286,6 +289,7 @@ impl Editors {
             let (basis, tie) = match (at_from, at_to) {
                 (_, Some(_)) if is_maker && is_in_place => {
                     self.makers.remove(&file.ino);
+                    self.saves(editor, file.to, file.after);
                     (
                         file.after.into(),
                         at_from.filter(|it| it.tie == Tie::Link).map_or(Tie::Used, |it| it.tie),
@@ -337,6 +341,13 @@ impl Editors {
         }
     }
 
+    /// Call it before noting the sighting of a save. A server saves for many programs, so its saves say nothing of any one.
+    fn saves(&mut self, Editor { process, .. }: Editor, name: Address, seen: Seen) {
+        if !process.is_samba() && !process.is_nfs_server() {
+            self.processes.own_saves.insert((process, name.in_directory), seen);
+        }
+    }
+
     fn note(&mut self, editor: Editor, name: Address, sighting: Sighting) {
         for key in name.keys() {
             self.processes.note(editor.process, key, sighting);
@@ -344,7 +355,7 @@ impl Editors {
                 && self.samba_users.note(user, key, sighting)
                 && self.news.len() < MAX_NEWS_BYTES
             {
-                self.news.extend(encode(user, key, sighting, false));
+                self.news.extend(encode(user, key, sighting, None));
             }
         }
     }
@@ -375,8 +386,8 @@ impl FileSystem {
 /// The sightings of one kind of reader.
 pub(crate) struct Table<R> {
     readers: HashMap<R, Recent<NameKey, Sighting>>,
-    /// The sightings that were proof when they were stored, and are guesses only because later ones may be missing.
-    once_proven: HashSet<(R, NameKey)>,
+    /// The sightings that are of the reader's own save. It has had those versions, even once a restart has made them guesses.
+    own_saves: HashMap<(R, NameKey), Seen>,
     may_return: fn(R) -> bool,
     until_sweep: usize,
     file: Option<EditorsFile>,
@@ -386,8 +397,8 @@ pub(crate) struct Table<R> {
 
 impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     fn new(may_return: fn(R) -> bool) -> Self {
-        let (readers, once_proven) = Default::default();
-        Self { readers, once_proven, may_return, until_sweep: SWEEP_EVERY, file: None, until_rewrite: 0 }
+        let (readers, own_saves) = Default::default();
+        Self { readers, own_saves, may_return, until_sweep: SWEEP_EVERY, file: None, until_rewrite: 0 }
     }
 
     /// Takes over what the node's last process left in the file, and keeps the table there from now on.
@@ -400,12 +411,12 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     }
 
     fn add(&mut self, mut records: &[u8], replaces: bool) {
-        while let Ok((reader, name, seen, (proven, _), tie)) = codec::take_field::<Record<R>>(&mut records) {
+        while let Ok((reader, name, seen, (saved, _), tie)) = codec::take_field::<Record<R>>(&mut records) {
             if replaces || self.get(reader, name).is_none() {
                 // Later records may never have come.
                 self.note(reader, name, Sighting { basis: guess(seen), tie });
-                if proven == Some(seen) {
-                    self.once_proven.insert((reader, name));
+                if saved == Some(seen) {
+                    self.own_saves.insert((reader, name), seen);
                 }
             }
         }
@@ -416,7 +427,7 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
         for (reader, names) in &self.readers {
             for record in names
                 .iter()
-                .map(|(name, it)| encode(*reader, *name, *it, self.once_proven.contains(&(*reader, *name))))
+                .map(|(name, it)| encode(*reader, *name, *it, self.own_saves.get(&(*reader, *name)).copied()))
             {
                 match batches.last_mut().filter(|batch| batch.len() < BATCH_BYTES) {
                     Some(batch) => batch.extend(record),
@@ -442,27 +453,26 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
         })
     }
 
-    /// Whether there was proof that `reader` had `seen` under `name`, until the node restarted.
-    fn had_proof(&self, reader: R, name: Address, seen: Seen) -> bool {
-        let key = name.in_directory;
-        self.once_proven.contains(&(reader, key))
-            && self.get(reader, key).is_some_and(|it| it.basis.seen == seen)
+    /// Whether `reader` itself has saved `seen` under `name`.
+    fn has_saved(&self, reader: R, name: Address, seen: Seen) -> bool {
+        self.own_saves.get(&(reader, name.in_directory)) == Some(&seen)
     }
 
     /// Returns whether that is news.
     fn note(&mut self, reader: R, name: NameKey, sighting: Sighting) -> bool {
         let names = self.readers.entry(reader).or_insert_with(|| Recent::new(NAMES_PER_PROCESS));
         let earlier = names.insert(name, sighting);
-        let was_proven = self.once_proven.remove(&(reader, name));
+        let saved = self.own_saves.remove(&(reader, name)).filter(|seen| sighting.basis == (*seen).into());
+        self.own_saves.extend(saved.map(|seen| ((reader, name), seen)));
         if earlier.is_none() {
             self.until_sweep -= 1;
         }
         if self.until_sweep == 0 {
             self.sweep();
         }
-        let is_news = earlier != Some(sighting) || was_proven;
+        let is_news = earlier != Some(sighting);
         if let Some(file) = self.file.as_ref().filter(|_| is_news) {
-            file.append(encode(reader, name, sighting, false));
+            file.append(encode(reader, name, sighting, saved));
             self.until_rewrite -= 1;
             if self.until_rewrite == 0 {
                 self.rewrite_file();
@@ -474,8 +484,8 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     fn sweep(&mut self) {
         self.until_sweep = SWEEP_EVERY;
         self.readers.retain(|reader, _| (self.may_return)(*reader));
-        self.once_proven
-            .retain(|(reader, name)| self.readers.get(reader).is_some_and(|it| it.get(name).is_some()));
+        self.own_saves
+            .retain(|(reader, name), _| self.readers.get(reader).is_some_and(|it| it.get(name).is_some()));
         while self.readers.values().map(Recent::len).sum::<usize>() > MAX_NAMES {
             let largest = self.readers.iter().max_by_key(|(_, names)| names.len());
             let largest = *largest.expect("somebody has those names").0;
@@ -484,17 +494,16 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     }
 }
 
-/// A sighting as it is stored and sent. The fourth field has its version again if that is proof, and an unused flag.
+/// A sighting as it is stored and sent. The fourth field has its version again if the reader saved that, and an unused flag.
 type Record<R> = (R, NameKey, Seen, (Option<Seen>, bool), Tie);
 
 fn encode<R: Serialize>(
     reader: R,
     name: NameKey,
     Sighting { basis, tie }: Sighting,
-    was_proven: bool,
+    saved: Option<Seen>,
 ) -> Vec<u8> {
-    let proven = (was_proven || !basis.may_be_outdated).then_some(basis.seen);
-    let (record, mut bytes): (Record<R>, _) = ((reader, name, basis.seen, (proven, false), tie), Vec::new());
+    let (record, mut bytes): (Record<R>, _) = ((reader, name, basis.seen, (saved, false), tie), Vec::new());
     codec::put_field(&mut bytes, &record);
     bytes
 }

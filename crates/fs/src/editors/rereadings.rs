@@ -62,9 +62,9 @@ impl FileSystem {
     pub(super) async fn begin_rereading(&self, editor: Editor, thread: u32, name: Address, file: &Item) {
         let earlier = {
             let editors = self.0.editors.lock();
-            // A process that had this very version has no earlier one, whatever it reads it for.
-            let had_it = editors.processes.had_proof(editor.process, name, file.seen);
-            editors.sighting(editor, name).filter(|it| !had_it && !it.is_first_look_at(file.seen))
+            // A process that saved this very version has no earlier one, whatever it reads it for.
+            let is_own = editors.processes.has_saved(editor.process, name, file.seen);
+            editors.sighting(editor, name).filter(|it| !is_own && !it.is_first_look_at(file.seen))
         };
         if let (Some(earlier), &Body::File(content)) = (earlier, &file.body)
             && self.0.site.view().tree().may_hold_foreign_work(file)
