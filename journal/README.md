@@ -1,7 +1,7 @@
 # Journal
 
 One file for each decision: the problem, what was tried, the numbers, and what failed. An entry tells how things were when it was written; [the manual](../README.md#documents) tells how they are.
-[bugs](bugs/README.md) has a file for each bug.
+[bugs](bugs/README.md) has a file for each bug. [unfinished](unfinished/README.md) has the work that has not landed.
 
 ## The problem
 

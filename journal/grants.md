@@ -37,7 +37,8 @@ Four small messages a second between each two nodes. A 256th of the disk for eac
 run of writes waits for top-ups. A node that is cut off from its site takes only its grant's worth of writes, and then has them wait.
 
 At first the one piece that is always set aside came out of the room for saves. A disk of 192 MiB then took 29 or 30 files of 4 MiB in its third filling, against 30 each time at 0ec16ca0 (four runs each),
-and `deleting_frees_a_full_primary_while_a_vessel_is_away` failed in a whole run. That piece now counts as a part of the reserve.
+and `deleting_frees_a_full_primary_while_a_vessel_is_away` failed in a whole run. That piece now counts as a part of the reserve, and the disk took 30 in each of six runs.
+A reviewer notes that using the piece then leaves the reserve 2 MiB short, so a save whose charge was too low waits sooner.
 
 ## What is left
 

@@ -641,4 +641,6 @@ Seed 224 of the new `dry-run-differs-from-pass` was set apart as a known failure
 
 | Test | Change | Verdict |
 |---|---|---|
-| `rebuilt-site-forgets-stale-editor` | Only the setup. It used up inode numbers with empty files that never reached the log, which such files now do, so it could not be tried. It now uses another site's folders. It still demands that the directory's number has changed | Awaits a verdict |
+| `rebuilt-site-forgets-stale-editor` | Only the setup. It used up inode numbers with empty files that never reached the log, which such files now do, so it could not be tried. It now uses another site's folders. It still demands that the directory's number has changed | As strict, by an independent reading |
+
+The same reader judged the new control of `retiring-drops-version-of-absent-author` an allowed trade. It no longer covers a third site that is switched off and intact.
