@@ -31,3 +31,8 @@ Of sixteen whole runs up to 0ec16ca0, four passed. Two thirds of the chance fail
 
 | Commit | Machine | Result |
 |---|---|---|
+| 4adf8591, in part | A load of 80 to 220 | 591 stories held. A unit test of `site` passed its 60 s, and took 25 s in the next run. A console test lost its paused node to `SIGHUP`, when the shell that had started the run ended |
+| 10ff6657 | Builds beside its second half | 2,630 passed, 6 failed: [a needless copy](bugs/reload-after-restart-leaves-needless-copy.md), a record on the root, [a disk that held one file less](grants.md), [a stalled merge](whole-renames.md), a story's setup, and a missing package |
+| e138a17e | One build and some stories beside it | All 2,635 passed, in 31 minutes with the build |
+
+`fsx` took nearly all of its 600 s in the run of 10ff6657, under load. 4,000 of its operations take as long as at 0ec16ca0, in two runs each.
