@@ -68,7 +68,9 @@ impl Adapter {
         let (long_names, links, arrived) =
             (self.long_names.clone(), self.detour_links.clone(), Instant::now());
         self.calls.run(req, Query, work, drop, move |answer: Result<(Metadata, Option<Detour>)>| {
-            let found = answer.as_ref().ok().map(|(metadata, _)| metadata.ino);
+            // To the kernel an alias is another directory.
+            let itself = answer.as_ref().ok().filter(|(_, detour)| !matches!(detour, Some(Detour::Alias)));
+            let found = itself.map(|(metadata, _)| metadata.ino);
             match answer {
                 Ok((metadata, None)) => introduce(reply, &kernel, caller, place.clone(), &metadata),
                 Ok((_, Some(Detour::Link { target, owner }))) => {
