@@ -139,6 +139,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Commands that check their result](checked-commands.md)
 - [Serving the mount through NFS](nfs.md)
 - [The console](console.md)
+- [The console acts on what it showed](console-twelve-faults.md)
 - [The console's key, and who else can hold its port](console-key.md)
 - [How little privilege the service needs](service.md)
 - [Usage and quotas, at no cost to a save](usage-and-quotas.md)

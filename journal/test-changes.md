@@ -636,3 +636,9 @@ Seed 224 of the new `dry-run-differs-from-pass` was set apart as a known failure
 | `new-disk-in-site-of-two-never-catches-up` | It ended at the advice to recover. It now follows that, and goes on to its verdict | Stricter. It found `token-just-after-recovery-is-refused` |
 | The control of `retiring-drops-version-of-absent-author` | With Oslo switched off the retirement is now refused, so the control could not be tried. Oslo now stays within reach there. The story is unchanged | By the tester: the same trade |
 | Test | Change | Verdict |
+
+## With the console's twelve faults
+
+| Test | Change | Verdict |
+|---|---|---|
+| The scene `broken_off` of `browser.py` | It pressed Restore even if the restore had finished before the node was killed. A directory that is all back is no longer listed, so it presses only if files are missing, and then demands that the directory leave the list. The count of 5,000 files is unchanged | Awaits a verdict |

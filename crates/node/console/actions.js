@@ -31,21 +31,34 @@ export function action(key, label, question, change) {
 const controls = () => [...document.querySelectorAll("main :is(a, button, input)")];
 const identity = (it) => it.dataset.action ?? it.ariaLabel ?? `${it.href} ${it.textContent}`;
 
-// Puts `content` in the place of the page. If it is the same page, what had the focus keeps it, and fields keep their text.
+const fieldsOf = (page) => [...page.querySelectorAll("input:not([type=checkbox])")];
+
+// Puts `content` in the place of the page. If it is the same page, what had the focus keeps it. And its fields stay the very same
+// elements, since a half-typed date cannot be handed to a new one.
 export function redraw(main, content, isSamePage) {
-  const typed = new Map(controls().filter((it) => isSamePage && it.matches("input:not([type=checkbox])")).map((it) => [identity(it), it]));
+  const kept = new Map(fieldsOf(main).filter(() => isSamePage).map((it) => [identity(it), it]));
+  const twins = new Map(fieldsOf(content).filter((it) => kept.has(identity(it))).map((it) => [kept.get(identity(it)), it]));
+  const active = document.activeElement;
   noteFocus();
-  main.replaceChildren(content);
-  for (const field of controls().filter((it) => typed.has(identity(it)))) {
-    const { value, selectionStart, selectionEnd, selectionDirection } = typed.get(identity(field));
-    field.value = value;
-    if (selectionStart !== null) field.setSelectionRange(selectionStart, selectionEnd, selectionDirection);
-  }
+  for (const [field, twin] of twins) if (field !== active) twin.replaceWith(field);
+  if (twins.has(active)) replaceAround(active, twins.get(active));
+  else main.replaceChildren(content);
+  if (!isSamePage) scrollTo(0, 0);
   const place = (button) => `${button.dataset.action} at ${Math.round(button.getBoundingClientRect().top + scrollY)}`;
   const before = [...shown];
   shown = new Set(buttons().map(place));
   if (before.some((button) => !shown.has(button))) holdAll();
   else enable();
+}
+
+// Gives `kept` the surroundings of `twin` without moving it, which would end the typing in it.
+function replaceAround(kept, twin) {
+  if (!twin.parentNode) return;
+  const fresh = [...twin.parentNode.childNodes];
+  for (const old of [...kept.parentNode.childNodes]) if (old !== kept) old.remove();
+  kept.before(...fresh.slice(0, fresh.indexOf(twin)));
+  kept.after(...fresh.slice(fresh.indexOf(twin) + 1));
+  replaceAround(kept.parentNode, twin.parentNode);
 }
 
 function holdAll() {
@@ -68,7 +81,7 @@ function noteFocus() {
 function enable() {
   noteFocus();
   for (const button of buttons()) button.disabled = hold !== null || running.has(button.dataset.action);
-  controls().find((it) => identity(it) === focused)?.focus({ preventScroll: true });
+  if (document.activeElement === document.body) controls().find((it) => identity(it) === focused)?.focus({ preventScroll: true });
 }
 
 addEventListener("pointerdown", ({ target }) => {

@@ -16,17 +16,45 @@ const CHOICES = {
   dismiss: ["Leave it as it is"],
 };
 
-// The ids that are ticked. An id names nothing once either version has changed.
-const ticked = new Set();
+// What a person should know before choosing, by the kind of conflict.
+const REMARKS = {
+  "attribute-attribute": "To leave it as it is keeps every value. To keep only one, remove the others on the mount.",
+  "move-replace": "To do it after all only deletes this file. The move is a conflict of its own, and can be done once the name is free.",
+};
+
+// The ids that are ticked, each with its choices. An id names nothing once either version has changed.
+const ticked = new Map();
 addEventListener("hashchange", () => ticked.clear());
 
-// For each path, the ids of the conflicts that the user has been shown there. A refresh must not slip another under the same buttons.
-const shown = new Map();
-const hasChanged = (path, id) => shown.has(path) && !shown.get(path).has(id);
+// Each conflict as it was when the page first counted it, drawn or not, or when the user last looked. Nothing else is settled.
+// A conflict is known again by any of its `keys`, of which one outlasts a save and another a move.
+const [accepted, known] = [new Set(), new Set()];
+const accept = ({ id, path }) => accepted.add(`${id} ${path}`);
+const isAccepted = ({ id, path }) => accepted.has(`${id} ${path}`);
 
-function noteShown(conflicts) {
-  const fresh = conflicts.filter(({ path }) => !shown.has(path));
-  for (const { path, id } of fresh) shown.set(path, (shown.get(path) ?? new Set()).add(id));
+function noteCounted(conflicts) {
+  conflicts.filter(({ keys }) => !keys.some((key) => known.has(key))).forEach(accept);
+  for (const { keys } of conflicts) keys.forEach((key) => known.add(key));
+}
+
+const matches = ({ ids, paths, keys, choices }) => ids.map((id, at) => ({ id, path: paths[at], keys: keys[at], choices: choices[at] }));
+
+// The search, and the total, for which all matches were last noted. There may be too many to fetch with every refresh.
+let counted = {};
+
+async function load(scope, queryFor) {
+  const selection = [...ticked.keys()];
+  let page = counted.scope === scope && !ticked.size && (await api(queryFor()));
+  if (!page || page.total !== counted.total) {
+    page = await api(queryFor({ ids: true }));
+    counted = { scope, total: page.total };
+    noteCounted(matches(page));
+    const open = new Set(page.ids);
+    for (const id of selection) if (!open.has(id)) ticked.delete(id);
+  }
+  noteCounted(page.first);
+  for (const { id, choices } of page.first) if (ticked.has(id)) ticked.set(id, choices);
+  return page;
 }
 
 export async function conflicts({ jobs, query }) {
@@ -34,16 +62,15 @@ export async function conflicts({ jobs, query }) {
   const [search, skip] = [asked.get("search") ?? "", Math.max(0, parseInt(asked.get("skip")) || 0)];
   const at = asked.get("at") ?? "";
   const queryFor = (changes) => `conflicts?${new URLSearchParams({ at, search, skip, ...changes })}`;
-  const { total, first } = await api(queryFor());
-  noteShown(first);
+  const { total, first } = await load(queryFor({ skip: 0 }), queryFor);
   const pages = () => el("p", { class: "pages" },
     skip > 0 && el("a", { href: `#${queryFor({ skip: Math.max(0, skip - PER_PAGE) })}` }, "Previous page"),
     skip + PER_PAGE < total && el("a", { href: `#${queryFor({ skip: skip + PER_PAGE })}` }, "Next page"));
   async function tickAll() {
-    const { ids, paths } = await api(queryFor({ ids: true }));
-    if (ids.length > total) throw new Error("More conflicts have just come, so none was selected.");
-    const changed = paths.filter((path, index) => hasChanged(path, ids[index]));
-    for (const id of ids.filter((id, index) => !hasChanged(paths[index], id))) ticked.add(id);
+    const all = matches(await api(queryFor({ ids: true, choices: true })));
+    if (all.length > total) throw new Error("More conflicts have just come, so none was selected.");
+    const changed = all.filter((it) => !isAccepted(it)).map(({ path }) => path);
+    for (const { id, choices } of all.filter(isAccepted)) ticked.set(id, choices);
     if (changed.length) throw new Error(visible(`Changed since it was shown, and not selected: ${some(changed)}`));
     return "";
   }
@@ -61,18 +88,22 @@ export async function conflicts({ jobs, query }) {
 }
 
 function forTicked() {
-  const ids = [...ticked];
-  const button = ([choice, [label]]) => action(`all ${choice}`, label, `${label}, for each of ${count(ids.length)} conflicts?`, async () => {
-    ticked.clear();
-    return settled(await api("resolve", { ids, choice }));
-  });
-  return el("div", {}, el("b", {}, `${count(ids.length)} selected: `), Object.entries(CHOICES).map(button),
+  // Those that do not have the choice stay selected.
+  function button([choice, [label]]) {
+    const ids = [...ticked].filter(([, choices]) => choices.includes(choice)).map(([id]) => id);
+    const which = ids.length < ticked.size ? `the ${count(ids.length)} of ${count(ticked.size)} conflicts that allow it` : `each of ${count(ids.length)} conflicts`;
+    return ids.length > 0 && action(`all ${choice}`, label, `${label}, for ${which}?`, async () => {
+      for (const id of ids) ticked.delete(id);
+      return settled(await api("resolve", { ids, choice }));
+    });
+  }
+  return el("div", {}, el("b", {}, `${count(ticked.size)} selected: `), Object.entries(CHOICES).map(button),
     action("tick none", "Select none", null, async () => ticked.clear() ?? ""));
 }
 
 function entry(conflict) {
-  const { id, path, copy_path } = conflict;
-  const isChanged = hasChanged(path, id);
+  const { id, kind, path, copy_path, wanted_path, choices, values } = conflict;
+  const isChanged = !isAccepted(conflict);
   // The node knows only the id, which means nothing to the user.
   function refusal(error) {
     if (error instanceof TypeError) throw error;
@@ -89,18 +120,24 @@ function entry(conflict) {
     return [[faint(`The ${which}: `), name], who(saved), when(saved.time), size !== null && bytes(size),
       size !== null && action(`download ${which} ${id}`, `Download the ${which}`, null, fetch)];
   };
-  const sides = [["original", path], ["copy", copy_path]].filter(([which]) => conflict[which] && (copy_path || isChanged)).map((it) => side(...it));
+  const mayBeDeleted = copy_path || (choices.includes("redo") && !wanted_path);
+  const sides = [["original", path], ["copy", copy_path]].filter(([which]) => conflict[which] && (mayBeDeleted || isChanged)).map((it) => side(...it));
   function change({ target }) {
-    ticked[target.checked ? "add" : "delete"](id);
+    if (target.checked) ticked.set(id, choices);
+    else ticked.delete(id);
     dispatchEvent(new Event("changed"));
   }
   const box = el("input", { type: "checkbox", "aria-label": `Select ${copy_path ?? path}`, change, ...(ticked.has(id) && { checked: "" }) });
   return el("section", { "data-id": id, class: "conflict" },
     el("h2", {}, el("label", {}, !isChanged && box, path)),
-    el("p", {}, badge("bad", conflict.kind), conflict.summary, " ", faint(when(conflict.time))),
+    el("p", {}, badge("bad", kind), conflict.summary, " ", faint(when(conflict.time))),
     sides.length > 0 && table(["Version", "By", "Saved", ">Size", ">"], sides),
+    values.length > 0 && table(["Attribute", "Value", ">Size"], values.map(valueRow)),
+    REMARKS[kind] && el("p", {}, faint(REMARKS[kind])),
     isChanged
       ? el("p", { class: "bad", role: "alert" }, "This has changed since the page first showed it. Look at the versions again. ",
-        action(`accept ${id}`, "I have looked", null, async () => shown.get(path).add(id) && ""))
-      : conflict.choices.map(button));
+        action(`accept ${id}`, "I have looked", null, async () => accept(conflict) && ""))
+      : choices.map(button));
 }
+
+const valueRow = ({ name, start, is_whole, size }) => [name, el("span", { class: "value" }, start, !is_whole && faint("\u2026")), bytes(size)];

@@ -10,7 +10,7 @@ import { SignedOut, api, card, el, notify, when } from "./parts.js";
 
 const PAGES = { fleet, files, history: past, conflicts };
 const REFRESH_MS = 2000;
-// How long an old page stays while the next is awaited. A node that has no majority takes six seconds to say so.
+// How long an old page stays while the node answers nothing. One that has no majority takes six seconds over each request.
 const PATIENCE_MS = 8000;
 
 const main = document.querySelector("main");
@@ -39,6 +39,8 @@ function withdraw(reason, instead = "") {
 
 const silence = () => `The node does not answer.${answeredAt ? ` It last did at ${when(answeredAt)}.` : ""}`;
 
+const beginToWait = () => setTimeout(() => withdraw(silence()), PATIENCE_MS);
+
 async function draw() {
   // A fragment never leaves the browser. It is taken out of the address all the same, for onlookers.
   if (location.hash.startsWith("#key=")) {
@@ -53,10 +55,9 @@ async function draw() {
   for (const link of document.querySelectorAll("nav a")) {
     link.toggleAttribute("aria-current", link.hash === `#${page === "history" ? "files" : page}`);
   }
-  overdue ??= setTimeout(() => withdraw(silence()), PATIENCE_MS);
+  overdue ??= beginToWait();
   try {
     const [site, jobs] = await Promise.all([api("status"), api("jobs")]);
-    answeredAt = Date.now();
     const content = el("div", {}, running(jobs), await PAGES[page]({ site, jobs, path, query }));
     if (mine !== turn) return;
     document.title = `Hawser at ${site.site}`;
@@ -64,9 +65,8 @@ async function draw() {
     document.getElementById("open-conflicts").textContent = site.open_conflicts || "";
     if (wasFailing) notify("");
     wasFailing = false;
-    // Redrawing for nothing would take a selection from the user. And a half-typed date cannot be handed to a new field.
-    const isTyping = document.activeElement.matches("main input[type=datetime-local]");
-    if (!content.isEqualNode(drawn ?? null) && !isTyping) {
+    // Redrawing for nothing would take a selection from the user.
+    if (!content.isEqualNode(drawn ?? null) || drawnFor !== location.hash) {
       drawn = content.cloneNode(true);
       redraw(main, content, drawnFor === location.hash);
       drawnFor = location.hash;
@@ -84,6 +84,11 @@ async function draw() {
 addEventListener("hashchange", () => {
   notify("");
   draw();
+});
+addEventListener("answered", () => {
+  answeredAt = Date.now();
+  clearTimeout(overdue);
+  overdue &&= beginToWait();
 });
 addEventListener("changed", () => {
   drawn = null;

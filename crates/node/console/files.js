@@ -48,9 +48,12 @@ function remark({ items, incoming_files }, query) {
     : incoming_files === null ? `Files may be incoming. ${unlisted}` : "Nothing is here.";
 }
 
+export const commitment = (isCommitted) =>
+  isCommitted === null ? badge("faint", "unknown") : isCommitted ? badge("good", "committed") : badge("busy", "tentative");
+
 function state({ all_committed, incoming, conflict, damaged, beneath }, href) {
   return [
-    all_committed === null ? badge("faint", "unknown") : all_committed ? badge("good", "committed") : badge("busy", "tentative"),
+    commitment(all_committed),
     incoming && badge("in", "incoming"),
     damaged && badge("bad", "damaged"),
     conflict && el("a", { href }, badge("bad", "conflict")),

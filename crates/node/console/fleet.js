@@ -1,20 +1,21 @@
 // This site, and how its backlog has gone.
 
 import { api, badge, bytes, card, count, el, faint, span, table, when } from "./parts.js";
-import { sites } from "./sites.js";
+import { sites, standing } from "./sites.js";
 
 export async function fleet({ site }) {
   const [samples, summaries] = await Promise.all([api("samples"), api("sites")]);
   const figure = (title, value, note) => el("section", {}, faint(title), el("div", { class: "figure" }, value), faint(note));
   const isInTouch = site.peers.every((peer) => !peer.out_of_touch);
   // The site's own figure leaves out what others wait for from it.
-  const waiting = site.peers.filter((peer) => !peer.out_of_touch && (peer.bytes_to_send || peer.entries_to_send));
-  const times = [site, ...waiting].map((it) => it.catch_up_seconds);
+  const peers = site.peers.map((peer) => standing(peer, summaries));
+  const waiting = peers.filter((it) => !it.out_of_touch && (it.bytes_to_send || it.entries_to_send || it.seconds_left));
+  const times = [site.catch_up_seconds, ...waiting.map((it) => it.seconds_left)];
   const isLevel = !waiting.length && !site.catch_up_seconds && !site.incoming_files && !site.outgoing_bytes && !site.tentative_entries;
   const eta =
     times.includes(null) ? "Cannot tell"
     : !isLevel ? span(Math.max(...times))
-    : isInTouch ? "Nothing to do" : "None known";
+    : isInTouch && peers.every((it) => it.bytes_to_send === 0) ? "Nothing to do" : "None known";
   const obstacles = site.obstacles.map((text) => el("p", {}, text[0].toUpperCase(), text.slice(1)));
   const alarms = site.alarms.map(({ message, paths }) =>
     el("p", {}, badge("bad", "alarm"), " ", message, paths.slice(0, 20).map((path) => [el("br", {}), faint(path)])));

@@ -1,7 +1,7 @@
 // What a path used to hold, and the ways to bring that back.
 
 import { action } from "./actions.js";
-import { trail } from "./files.js";
+import { commitment, trail } from "./files.js";
 import { finished, restored } from "./jobs.js";
 import { api, badge, bytes, card, count, el, faint, table, visible, when, who } from "./parts.js";
 
@@ -21,6 +21,7 @@ export async function history({ path, jobs }) {
     who(version.saved),
     [
       badge({ current: "good", incoming: "in", deleted: "bad" }[version.state] ?? "faint", version.state),
+      version.state === "current" && commitment(past.all_committed),
       version.deleted && faint(`by ${who(version.deleted)} `),
       version.kept && faint(`kept ${when(version.kept.time)} by ${who(version.kept)} `),
       !version.here && version.state !== "incoming" && faint("not on this node"),
@@ -39,29 +40,45 @@ export async function history({ path, jobs }) {
     trail(path, ": history"),
     versions.length > 0 && card("Versions", table(["Saved", "By", "State", ">Size", ">"], versions), more),
     deleted.length > 0 && card("Deleted", table(["Name", "When", "By", ">"], deleted), more),
-    existing.length > 0 && card("Deleted, though a directory has the name", table(["Name", "When", "By", ">"], existing),
-      faint("Restore brings back what is missing from it, and replaces nothing.")),
+    existing.length > 0 && card("Deleted, though something has the name", table(["Name", "When", "By", ">"], existing),
+      faint("Restore brings back what is missing, and replaces nothing. If it cannot use the name, it takes one beside it.")),
     !versions.length && !past.restorable.length && card(null, faint("The history has no deleted name here.")),
     goBack(path, past.path),
     finished(jobs, "restore"),
   ];
 }
 
+// What the fields on screen ask for.
+function wishOnScreen() {
+  const [time, by, site] = [...document.querySelectorAll("input.wish")].map((it) => it.value.trim() || undefined);
+  if (!time) throw new Error("Give a date and a time.");
+  return { at: Math.floor(new Date(time) / 1000), by, site };
+}
+
+function dropPreview() {
+  if (!preview) return;
+  preview = null;
+  dispatchEvent(new Event("changed"));
+}
+
+const whose = ({ by, site }) => `${by ? `${by}'s` : "everybody's"} changes at ${site ?? "every site"}`;
+
 function goBack(path, name) {
   const address = `go-back/${path.join("/")}`;
-  const field = (label, attributes) => el("input", { "aria-label": label, placeholder: label, ...attributes });
+  const field = (label, attributes) => el("input", { "aria-label": label, placeholder: label, class: "wish", input: dropPreview, ...attributes });
   const fields = [field("Time", { type: "datetime-local", step: 1 }), field("Only this user's changes"), field("Only this site's")];
   async function look() {
-    const [time, by, site] = fields.map((it) => it.value.trim() || undefined);
-    if (!time) throw new Error("Give a date and a time.");
-    const wish = { at: Math.floor(new Date(time) / 1000), by, site };
     preview = null;
+    const wish = wishOnScreen();
     preview = { wish, ...(await api(address, wish)) };
     return "";
   }
   const { wish, at, to_bring_back, to_change, to_remove, steps, outcome } = preview ?? {};
   async function go() {
-    preview = { wish, ...(await api(address, wish)) };
+    await look();
+    if (JSON.stringify(preview?.wish) !== JSON.stringify(wish)) {
+      throw new Error("The time, the user or the site has been changed, so nothing was done. This is what would change now.");
+    }
     const extent = (it) => JSON.stringify([it.to_bring_back, it.to_change, it.to_remove, it.steps]);
     if (extent(preview) !== extent({ to_bring_back, to_change, to_remove, steps })) {
       throw new Error(visible(`${name} has changed since you looked, so nothing was done. This is what would change now.`));
@@ -72,8 +89,8 @@ function goBack(path, name) {
   return card(["Go back to a time ", faint(`(${Intl.DateTimeFormat().resolvedOptions().timeZone})`)],
     el("p", {}, fields, action("preview", "Show what would change", null, look)),
     wish && [
-      el("p", {}, `Back to ${when(at)}: ${count(to_bring_back)} to bring back, ${count(to_change)} to change, ${count(to_remove)} to remove. `,
-        steps.length > 0 && action(`go back ${JSON.stringify(wish)}`, "Go back", `Put ${name} back as it was at ${when(at)}?`, go)),
+      el("p", {}, `Back to ${when(at)}, for ${whose(wish)}: ${count(to_bring_back)} to bring back, ${count(to_change)} to change, ${count(to_remove)} to remove. `,
+        steps.length > 0 && action(`go back ${JSON.stringify(wish)}`, "Go back", `Put ${name} back as it was at ${when(at)}, for ${whose(wish)}?`, go)),
       steps.slice(0, STEPS_SHOWN).map((step) => el("div", {}, step)),
       steps.length > STEPS_SHOWN && faint("and more"),
       outcome.excuses.slice(0, STEPS_SHOWN).map((excuse) => el("div", { class: "bad" }, excuse)),

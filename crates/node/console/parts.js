@@ -34,14 +34,15 @@ export function searchBox(label, value, addressFor) {
   const field = el("input", { type: "search", value, placeholder: `${label}\u2026`, "aria-label": label });
   const submit = (event) => {
     event.preventDefault();
-    location.hash = addressFor(field.value);
+    location.hash = addressFor(event.target.elements[0].value);
   };
   return el("form", { submit }, field);
 }
 
 export function bytes(count) {
-  const power = Math.min(Math.floor(Math.log10(Math.max(count, 1)) / 3), 4);
-  return `${+(count / 1000 ** power).toPrecision(3)} ${["B", "KB", "MB", "GB", "TB"][power]}`;
+  const rounded = +count.toPrecision(3);
+  const power = Math.min(Math.floor(Math.log10(Math.max(rounded, 1)) / 3), 4);
+  return `${+(rounded / 1000 ** power).toPrecision(3)} ${["B", "KB", "MB", "GB", "TB"][power]}`;
 }
 
 export function span(seconds) {
@@ -65,6 +66,12 @@ export class SignedOut extends Error {}
 // A question on a connection that has silently died is given up after this long, and asked again.
 const QUESTION_LIMIT_MS = 60_000;
 
+// Longer than any key.
+const MAX_KEY_LENGTH = 200;
+
+// Whatever was typed must fit in a header, so that the node can say that it is wrong.
+const credential = () => (sessionStorage.credential ?? "").slice(0, MAX_KEY_LENGTH).replace(/[^!-~]/g, "?");
+
 export const api = async (path, body) => (await ask(path, body, body ? null : AbortSignal.timeout(QUESTION_LIMIT_MS))).json();
 
 export async function download(path, name) {
@@ -75,9 +82,10 @@ export async function download(path, name) {
 
 // The credential goes in a header and never in a cookie, so no other site can have the browser send it.
 async function ask(path, body, signal) {
-  const headers = { Authorization: `Bearer ${sessionStorage.credential}`, "Content-Type": "application/json" };
+  const headers = { Authorization: `Bearer ${credential()}`, "Content-Type": "application/json" };
   const request = body ? { method: "POST", body: JSON.stringify(body) } : { signal };
   const response = await fetch(`api/${path}`, { headers, ...request });
+  dispatchEvent(new Event("answered"));
   if (!response.ok) throw new (response.status === 401 ? SignedOut : Error)(await response.text());
   return response;
 }

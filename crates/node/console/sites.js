@@ -25,9 +25,17 @@ function backlog(entries, size, bound) {
   return known ? [bound && faint(`${bound} `), known, size === null && faint(", size unknown")] : isKnown ? faint("nothing") : unknown();
 }
 
+// What a site has still to do, as far as this one knows. Only the primary sees every backlog, so a site's own word fills the gaps.
+export function standing(peer, summaries) {
+  const said = Object.hasOwn(summaries, peer.site) ? summaries[peer.site] : null;
+  const current = said?.age_seconds < OLD_AFTER_S && !peer.out_of_touch ? said : null;
+  const bytes_to_send = peer.bytes_to_send ?? current?.remaining_bytes ?? null;
+  return { ...peer, said, current, bytes_to_send, seconds_left: peer.catch_up_seconds || current?.catch_up_seconds || null };
+}
+
 export function sites(site, summaries) {
   const here = { site: site.site, isHere: true, release: site.release, catch_up_seconds: site.catch_up_seconds };
-  const all = [here, ...site.peers].map((peer) => ({ ...peer, said: Object.hasOwn(summaries, peer.site) ? summaries[peer.site] : null }));
+  const all = [here, ...site.peers].map((peer) => standing(peer, summaries));
   const worries = (it) => [
     it.forked || it.diverged, it.said?.alarms.length, it.said?.nodes_down, fullness(it.said) >= NEARLY_FULL,
     link(site, it)[0] === "bad", Boolean(it.obstacle), it.catch_up_seconds ?? it.said?.catch_up_seconds,
@@ -46,17 +54,15 @@ export function sites(site, summaries) {
 }
 
 function row(site, peer) {
-  const { said, isHere, out_of_touch } = peer;
-  const current = said?.age_seconds < OLD_AFTER_S && !out_of_touch ? said : null;
+  const { said, current, seconds_left, isHere, out_of_touch } = peer;
   const told = (text, isBad) => el("span", { class: isBad ? "bad" : current ? "" : "faint" }, current ? "" : "was ", text);
-  const seconds = peer.catch_up_seconds || current?.catch_up_seconds;
   return [
     [peer.site, peer.site === site.primary && faint(" (primary)")],
     badge(...link(site, peer)),
     isHere || peer.connected || peer.on_demand ? "now" : peer.last_contact ? when(peer.last_contact) : faint("not known"),
     !isHere && backlog(peer.entries_to_receive, peer.bytes_to_receive, out_of_touch && "at least"),
-    !isHere && backlog(peer.entries_to_send, peer.bytes_to_send ?? current?.remaining_bytes ?? null, out_of_touch && "up to"),
-    seconds ? span(seconds) : faint("\u2013"),
+    !isHere && backlog(peer.entries_to_send, peer.bytes_to_send, out_of_touch && "up to"),
+    seconds_left ? span(seconds_left) : faint("\u2013"),
     said ? told(`${said.nodes - said.nodes_down} of ${said.nodes}`, said.nodes_down) : unknown(),
     fullness(said) === null ? unknown() : told(`${Math.floor(fullness(said) * 100)}%`, fullness(said) >= NEARLY_FULL),
     peer.release?.split(" ")[0] ?? unknown(),

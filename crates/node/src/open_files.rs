@@ -66,6 +66,8 @@ pub(crate) enum Question {
     Staying,
     /// Has your disk room for saves? The answer is likewise.
     Room,
+    /// How long ago did each other site last answer you? The answer is a list of sites and ages.
+    LastContacts,
 }
 
 async fn save_for_neighbour(fs: FileSystem, writes: ToSave) -> Bytes {
@@ -150,6 +152,9 @@ impl Node {
                     (Ok(Question::Readers(question)), _) => {
                         let readers = hawser_site::blocking(move || fs.who_has_read(question)).await;
                         return Bytes::from(codec::encode(&readers));
+                    }
+                    (Ok(Question::LastContacts), Some(node)) => {
+                        return codec::encode(&node.ages_of_contacts()).into();
                     }
                     (Ok(Question::Writing), _) => fs.open_for_writing(),
                     _ => fs.unsaved().await,

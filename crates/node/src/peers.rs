@@ -1,7 +1,7 @@
 //! How the site stands with each of the others, and why nothing moves when nothing does.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use hawser_model::{Member, SiteId, Time};
 use hawser_replica::Impasse;
@@ -10,6 +10,7 @@ use hawser_wan::{Contact, Drain, PeerProgress};
 
 use crate::access::Caller;
 use crate::home::Home;
+use crate::open_files::{ANSWER_LIMIT, Question};
 use crate::serve::Node;
 use crate::{AlarmKind, PeerReport, SiteReport};
 
@@ -22,22 +23,50 @@ const WRITE_EVERY: Duration = Duration::from_secs(10);
 pub(crate) type LastContacts = BTreeMap<SiteId, Time>;
 
 impl Node {
-    /// Every node keeps its own notes, so that they outlast a gateway and a restart.
+    /// Every node keeps notes, so that they outlast a gateway and a restart.
     pub(crate) async fn remember_contacts(&self, home: &Home) {
-        self.last_contacts.lock().append(&mut home.contacts());
-        let mut written = (Vec::new(), std::time::Instant::now());
+        let (mut written, mut written_at) = ((Vec::new(), home.contacts()), Instant::now());
         loop {
-            let mut in_touch = self.note_contacts(&self.wan.contact().await.unwrap_or_default());
+            let mut in_touch = self.note_contacts(&self.contact().await.unwrap_or_default());
             in_touch.sort();
-            if in_touch != written.0 || !in_touch.is_empty() && written.1.elapsed() >= WRITE_EVERY {
-                let contacts = self.last_contacts.lock().clone();
+            let contacts = self.last_contacts.lock().clone();
+            if in_touch != written.0 || contacts != written.1 && written_at.elapsed() >= WRITE_EVERY {
                 if let Err(error) = tokio::task::block_in_place(|| home.set_contacts(&contacts)) {
                     tracing::debug!(%error, "cannot record when other sites last answered");
                 }
-                written = (in_touch, std::time::Instant::now());
+                (written, written_at) = ((in_touch, contacts), Instant::now());
             }
             tokio::time::sleep(LOOK_EVERY).await;
         }
+    }
+
+    /// The gateway's account of the links. Meanwhile this node learns of the contacts that it has missed.
+    pub(crate) async fn contact(&self) -> Option<Contact> {
+        tokio::join!(self.wan.contact(), self.compare_notes()).0
+    }
+
+    /// A node that was down when a link went has notes that end too early, and its neighbours' do not.
+    ///
+    /// Ages are traded, since the nodes' clocks may differ. They count from before the question, so that
+    /// no time grows later by being passed on.
+    async fn compare_notes(&self) {
+        let asked = SystemTime::now();
+        let answers = self.ask_neighbours::<(SiteId, Duration)>(Question::LastContacts, ANSWER_LIMIT).await;
+        let mut notes = self.last_contacts.lock();
+        for (site, age) in answers.into_values().flatten() {
+            let Some(theirs) = asked.checked_sub(age).map(Time::from) else { continue };
+            // Two nodes that both saw a link go differ by up to one look.
+            if notes.get(&site).is_none_or(|own| theirs.0 - own.0 > LOOK_EVERY.as_nanos().cast_signed()) {
+                notes.insert(site, theirs);
+            }
+        }
+    }
+
+    /// Less those that a clock which has been set back puts in the future.
+    pub(crate) fn ages_of_contacts(&self) -> Vec<(SiteId, Duration)> {
+        let (notes, now) = (self.last_contacts.lock(), Time::from(SystemTime::now()));
+        let age = |time: &Time| u64::try_from(now.0 - time.0).ok().map(Duration::from_nanos);
+        notes.iter().filter_map(|(site, time)| Some((*site, age(time)?))).collect()
     }
 
     /// Returns the sites that answer.

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use hawser_content::{Bucket, RemoteOptions};
 use hawser_fs::{EarlyMount, FileSystem, Gate, Mount, MountOptions};
 use hawser_net::{Names, Net};
@@ -79,6 +80,8 @@ pub(crate) struct Node {
     pub(crate) last_saves: crate::last_saves::LastSaves,
     /// Set once the mount is usable.
     serving: AtomicBool,
+    /// Set once it has begun to close.
+    closing: AtomicBool,
 }
 
 /// A node as its control socket sees it, which answers from the first moment.
@@ -232,10 +235,16 @@ impl Node {
             listed_conflicts: Default::default(),
             clock: Default::default(),
             lag: Default::default(),
-            last_contacts: Default::default(),
+            last_contacts: home.contacts().into(),
             last_saves: Default::default(),
             serving: false.into(),
+            closing: false.into(),
         })
+    }
+
+    /// Whether it has been told to stop, or its log has stopped by itself.
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.closing.load(Ordering::Acquire) || self.site.log().stopped().now_or_never().is_some()
     }
 
     pub(crate) fn is_serving(&self) -> bool {
@@ -348,6 +357,7 @@ impl Node {
     }
 
     async fn close(&self, mount: Option<Mount>) {
+        self.closing.store(true, Ordering::Release);
         if let Some(mount) = mount.as_ref().filter(|_| self.is_serving()) {
             self.save_open_files(mount).await;
         }

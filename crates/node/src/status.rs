@@ -21,7 +21,7 @@ const MAJORITY_LIMIT: Duration = Duration::from_secs(5);
 impl Node {
     pub(crate) async fn site_report(&self, caller: &Caller) -> SiteReport {
         let fresh = async { (self.unsaved().await, self.fresh().await) };
-        let ((unsaved, fresh), contact) = tokio::join!(fresh, self.wan.contact());
+        let ((unsaved, fresh), contact) = tokio::join!(fresh, self.contact());
         let superseded = self.superseded_alarm().await;
         let (usable, rows) = (fresh.is_ok(), fresh.unwrap_or_else(|_| self.site.view()));
         let (view, log) = (rows.tree(), rows.log());

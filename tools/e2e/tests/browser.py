@@ -3,10 +3,12 @@
 With HAWSER_SCREENSHOTS set to a directory, it leaves a picture of each page there.
 """
 
+import fcntl
 import os
 import signal
 import sys
 import time
+from datetime import datetime
 from http.client import HTTPConnection
 from pathlib import Path
 from urllib.error import HTTPError
@@ -323,7 +325,236 @@ def broken_off():
     browser.get(f"{home}#history")
     if len(os.listdir(mounted("parts"))) < 5000:
         see("parts: not finished when the node stopped")
-    restore_row("parts")
+        restore_row("parts")
+    see("The history has no deleted name here")
+
+
+def visit(page):
+    browser.get(address)
+    see("Time to catch up")
+    browser.get(f"{home}#{page}")
+
+
+def run(script, *arguments):
+    return browser.execute_script(script, *arguments)
+
+
+def texts(selector):
+    return run("return [...document.querySelectorAll(arguments[0])].map((it) => it.textContent)", selector)
+
+
+def undrawn():
+    visit("conflicts")
+    see("1 to 100 of 230")
+    run("scrollTo(0, document.body.scrollHeight); [...document.querySelectorAll('.pages a')].pop().click()")
+    see("101 to 200 of 230")
+    assert run("return scrollY") == 0
+    click("Previous page")
+    see("1 to 100 of 230")
+
+    for name in ["bolt-320", "bolt-104"]:
+        mounted(f"parts/{name}").write_text("new work\n")
+    see("I have looked")
+    press("Select all 230")
+    see("228 selected", "not selected: parts/bolt-104; parts/bolt-320")
+    press("Keep the copy", asks=True)
+    see("Settled 228.")
+
+    browser.refresh()
+    until(lambda: offered().count("Keep the copy") == 2, "the two that are left")
+    run(HOLD_QUESTIONS)
+    mounted("parts").rename(mounted("spares"))
+    mounted("spares/bolt-104").write_text("newer work\n")
+    run("letGo()")
+    until(lambda: texts(".conflict h2") == ["spares/bolt-104", "spares/bolt-320"], "the new paths")
+    assert "Keep the copy" not in offered()
+    press("Select all 2")
+    see("not selected: spares/bolt-104")
+
+
+HOLD_QUESTIONS = HOLD_CHANGES.replace("request.body && ", "")
+
+
+def press_in(path, label, asks=False):
+    button = f"//section[h2 = '{path}']//button[. = '{label}' and not(@disabled)]"
+    until(lambda: run(PRESS, button, asks), f"{label} for {path}")
+
+
+def tick(*paths):
+    for path in paths:
+        until(lambda path=path: run(PRESS, f"//section[h2 = '{path}']//input", False), path)
+
+
+def kinds():
+    visit("conflicts")
+    see("attribute-attribute", "move-replace", "move-move", "user 7001 at skarv")
+    assert sorted(texts(".conflict .value")) == ["aboard", "ashore"]
+    copy = next(mounted("plans").glob("deck (*")).name
+    for words, found in [(copy, "plans/deck"), ("plans\\mast", "plans/mast"), ("user 7001", "plans/deck"), ("/plans/mast", "plans/mast")]:
+        fill("Search", words)
+        until(lambda found=found: texts(".conflict h2") == [found], words)
+    fill("Search", "")
+    see("Select all 5")
+
+    tick("plans/mast", "note")
+    see("2 selected")
+    assert texts(".tools button") == ["Keep the original", "Keep the copy", "Keep both", "Leave it as it is", "Select none"]
+    picture("kinds")
+    press_in("plans/mast", "Keep both")
+    see("1 selected")
+    assert texts(".tools button") == ["Leave it as it is", "Select none"]
+    tick("plans/deck")
+    see("2 selected")
+    press("Keep the copy", asks=True)
+    see("Settled 1.", "1 selected")
+    assert "left out" not in text()
+    press_in("note", "Leave it as it is")
+    see("Select all 2")
+
+    assert "Download the original" in offered()
+    press_in("hull", "Do it after all", asks=True)
+    press_in("filed", "Do it after all", asks=True)
+    see("None is open")
+
+
+def filtered():
+    visit("history/plans")
+    fill("Time", (Path.home() / "before").read_text().strip(), submit=False)
+    press("Show what would change")
+    see("0 to bring back, 2 to change")
+    # As a browser fills in a field, with no key pressed.
+    fill("Only this user", "7001", submit=False)
+    press("Go back", asks=True)
+    see("so nothing was done", "0 to bring back, 1 to change")
+    assert mounted("plans/b").read_text() == "second\n"
+    field("Only this site").send_keys("bergen")
+    until(lambda: "Go back" not in texts("button"), "the preview to go")
+    press("Show what would change")
+    see("7001's changes at bergen")
+    press("Go back", asks=True)
+    see("Restored plans")
+
+    browser.get(f"{home}#history/plans/b")
+    see("current")
+    field("Time").send_keys("03")
+    mounted("plans/b").write_text("a third, longer one\n")
+    see("20 B")
+    ActionChains(browser).send_keys("04002020101112A").perform()
+    assert field("Time").get_property("value") == "2020-03-04T10:11:12"
+    until(lambda: texts("td .badge")[:2] == ["current", "committed"], "its state")
+
+
+def refused():
+    visit("history/hull")
+    until(lambda: texts("td .badge")[:2] == ["current", "tentative"], "its state")
+    with mounted("hull").open("r+") as file:
+        fcntl.lockf(file, fcntl.LOCK_EX)
+        press("Restore", asks=True)
+        see("Lately done", "a program at this site has it locked")
+
+
+def after_refusal():
+    visit("history/hull")
+    see("current")
+    assert "Lately done" not in text()
+
+
+def last_contact():
+    browser.get(address)
+    shown = until(lambda: (cells := row("skarv"))[1:2] == ["cut off"] and cells[2], "the vessel's row")
+    still_connected = datetime.fromisoformat((Path.home() / "still-connected").read_text().strip())
+    assert datetime.fromisoformat(shown[:19]) >= still_connected, shown
+
+
+def others_backlog():
+    browser.get(address)
+    script = "return [document.querySelector('.sites')?.textContent, ...[...document.querySelectorAll('.figure')].map((it) => it.textContent)]"
+    page = until(lambda: (page := run(script))[2:3] == ["0 B"] and " MB" in page[0] and page, "what the vessel waits for")
+    assert page[1] not in ["Nothing to do", "None known"], page
+
+
+def no_majority():
+    browser.get(address)
+    see("These figures are from")
+    run(WATCH_SILENCES)
+    until(lambda: run("return statuses") >= 3, "two whole refreshes")
+    assert all(seconds > 7.5 for seconds in run("return silences")), run("return silences")
+
+
+# For each time that the page says so, how long the node had really been silent.
+WATCH_SILENCES = """
+let answeredAt = -Infinity;
+const send = fetch;
+Object.assign(window, { statuses: 0, silences: [] });
+window.fetch = async (address, request) => {
+  const response = await send(address, request);
+  answeredAt = performance.now();
+  statuses += address === "api/status";
+  return response;
+};
+new MutationObserver(() => {
+  if (notice.textContent.includes("does not answer")) silences.push(Math.min(performance.now() - answeredAt, 1e6) / 1000);
+}).observe(notice, { childList: true });
+"""
+
+
+def namesakes():
+    def listed():
+        return texts("td .directory")
+
+    visit("history")
+    until(lambda: listed() == ["drawings/", "surveys/"], "both directories")
+    restore_row("drawings")
+    see("Under another name: drawings (from bergen")
+    restore_row("surveys")
+    see("The history has no deleted name here")
+    # That is the new directory's history.
+    mounted("surveys/a").unlink()
+    mounted("later").write_text("")
+    mounted("later").unlink()
+    see("later")
+    assert not listed()
+
+
+def foreign_key():
+    browser.get(home)
+    for attempt in ["ключ", "k" * 100_000]:
+        run("arguments[0].value = arguments[1]; arguments[0].form.requestSubmit()", field("Credential"), attempt)
+        browser.refresh()
+        see("not this node's credential", "Sign in")
+    field("Credential").send_keys(key, "\n")
+    see("Time to catch up")
+
+
+def legible():
+    visit("files")
+    see("chart", "1 MB")
+    browser.get(f"{home}#fleet")
+    see("Nothing to do")
+    for width in [320, 360, 375, 390, 412]:
+        metrics = {"width": width, "height": 800, "deviceScaleFactor": 1, "mobile": True}
+        browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+        assert run("return [...document.querySelectorAll('.figure')].every((it) => it.scrollWidth <= it.clientWidth)"), width
+    picture("phone")
+    for scheme in ["light", "dark"]:
+        browser.execute_cdp_cmd("Emulation.setEmulatedMedia", {"features": [{"name": "prefers-color-scheme", "value": scheme}]})
+        pairs = run(LEGEND_COLOURS)
+        assert len(pairs) == 4
+        for pair in pairs:
+            darker, lighter = sorted(map(luminance, pair))
+            assert (lighter + 0.05) / (darker + 0.05) >= 4.5, (scheme, pair)
+
+
+LEGEND_COLOURS = """
+const parts = (colour) => colour.match(/[0-9]+/g).map((part) => part / 255);
+return [...document.querySelectorAll(".key")].map((it) => [getComputedStyle(it).color, getComputedStyle(it.closest("section")).backgroundColor].map(parts));
+"""
+
+
+def luminance(colour):
+    """As WCAG 2 defines it."""
+    red, green, blue = (part / 12.92 if part <= 0.04045 else ((part + 0.055) / 1.055) ** 2.4 for part in colour)
+    return 0.2126 * red + 0.7152 * green + 0.0722 * blue
 
 
 def status_of(path, headers={}, body=None):
@@ -361,6 +592,7 @@ for flag in ["headless=new", "no-sandbox", "disable-gpu", "disable-background-ne
 with webdriver.Chrome(options=options, service=Service("/usr/bin/chromedriver")) as browser:
     try:
         scenes = [work, absent, cut_off, paused, reload, double_click, stranger, crowd, changed, deleted, backlog, break_off, broken_off]
+        scenes += [undrawn, kinds, filtered, refused, after_refusal, last_contact, others_backlog, no_majority, namesakes, foreign_key, legible]
         {it.__name__: it for it in scenes}[scene]()
     except Exception:
         print(text(), browser.get_log("browser"), file=sys.stderr)

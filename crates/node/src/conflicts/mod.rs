@@ -222,8 +222,13 @@ fn digests(view: &View, conflict: &Conflict) -> Shown {
     Shown { id: id(view, conflict), side, own, holder }
 }
 
+/// The ways in which the caller can settle it just now.
+pub(crate) fn choices(caller: &Caller, view: &View, conflict: &Conflict) -> Vec<String> {
+    let open = Resolution::ALL.into_iter().filter(|how| plan(caller, view, conflict, how).is_ok());
+    open.map(|how| how.as_str().to_owned()).collect()
+}
+
 pub(crate) fn report(caller: &Caller, view: &View, conflict: &Conflict, who: &mut Who) -> ConflictReport {
-    let choices = Resolution::ALL.into_iter().filter(|how| plan(caller, view, conflict, how).is_ok());
     let by = view.author_of(conflict);
     let Deed { site, uid, user, time } = who.deed(view, by);
     ConflictReport {
@@ -233,7 +238,7 @@ pub(crate) fn report(caller: &Caller, view: &View, conflict: &Conflict, who: &mu
         copy_path: conflict.copy_path.as_deref().map(spell),
         wanted_path: conflict.wanted.as_deref().map(spell),
         summary: explain(view, conflict, by, who) + &remark_on_name(view, conflict, by),
-        choices: choices.map(|how| how.as_str().to_owned()).collect(),
+        choices: choices(caller, view, conflict),
         site,
         uid,
         user,

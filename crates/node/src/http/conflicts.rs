@@ -2,22 +2,25 @@
 
 use std::collections::HashMap;
 
-use hawser_model::{Added, Content, Name};
-use hawser_tree::{Conflict, Item, Resolution, View};
+use hawser_model::{Added, Content, Name, holds_values};
+use hawser_tree::{Conflict, ConflictKind, Item, Resolution, View};
 use hawser_wan::Waiting;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::task::block_in_place;
 
 use crate::access::Caller;
-use crate::conflicts::{id, is_within, plan, report};
+use crate::conflicts::{choices, id, is_within, plan, report};
 use crate::serve::Node;
 use crate::status::spell;
-use crate::who::{Who, site_name};
+use crate::who::Who;
 use crate::{ConflictReport, Deed};
 
 const PER_PAGE: usize = 100;
 const MAX_EXCUSES: usize = 100;
+
+/// How much of an attribute's value is shown.
+const VALUE_BYTES: usize = 200;
 
 const GONE: &str = "it has been settled, or has changed";
 
@@ -33,6 +36,9 @@ pub(super) struct Search {
     /// A path, percent-encoded, that it must be at or beneath.
     #[serde(default, with = "Added::<7342>")]
     pub at: String,
+    /// Whether to give the choices of all matches.
+    #[serde(default, with = "Added::<7362>")]
+    choices: bool,
 }
 
 #[derive(Serialize)]
@@ -43,6 +49,12 @@ pub(super) struct Page {
     /// The path of each of those.
     #[serde(with = "Added::<7343>")]
     paths: Vec<String>,
+    /// The [keys](keys_of) of each.
+    #[serde(with = "Added::<7363>")]
+    keys: Vec<Vec<String>>,
+    /// The choices of each, if they were asked for.
+    #[serde(with = "Added::<7364>")]
+    choices: Vec<Vec<String>>,
 }
 
 #[derive(Serialize)]
@@ -51,6 +63,20 @@ struct Entry {
     conflict: ConflictReport,
     original: Option<Version>,
     copy: Option<Version>,
+    #[serde(with = "Added::<7365>")]
+    keys: Vec<String>,
+    /// If the conflict is between values: those that the thing has.
+    #[serde(with = "Added::<7366>")]
+    values: Vec<AttributeValue>,
+}
+
+#[derive(PartialEq, Serialize)]
+struct AttributeValue {
+    name: String,
+    /// Its first bytes, as text.
+    start: String,
+    is_whole: bool,
+    size: usize,
 }
 
 #[derive(Serialize)]
@@ -95,18 +121,41 @@ fn content_of(item: &Item) -> Option<Content> {
     if let hawser_model::Body::File(content) = item.body { Some(content) } else { None }
 }
 
-/// Case, and how an accent is encoded, do not matter to a search.
-fn folded(text: &str) -> String {
-    String::from_utf8_lossy(&hawser_model::NameRules::Windows.key(text.as_bytes())).into_owned()
+/// What a conflict is known again by when its id has changed. Its place outlasts a save and the move of a directory
+/// above it, its inode outlasts its own move, and its path outlasts a directory that is made anew.
+fn keys_of(conflict: &Conflict) -> Vec<String> {
+    let mut keys = vec![format!("/{}", spell(&conflict.path))];
+    keys.extend(conflict.path.last().map(|name| format!("{}/{name}", conflict.dir.0)));
+    keys.extend((!conflict.is_of_lost_file()).then(|| conflict.ino.0.to_string()));
+    keys
 }
 
+fn values_of(view: &View, conflict: &Conflict) -> Vec<AttributeValue> {
+    let item = (conflict.kind == ConflictKind::AttributeAttribute).then(|| view.stat(conflict.ino));
+    let Some(Ok(Item { attrs, .. })) = item else { return Vec::new() };
+    let describe = |(name, value): (&Vec<u8>, &Vec<u8>)| AttributeValue {
+        name: String::from_utf8_lossy(name).into_owned(),
+        start: String::from_utf8_lossy(&value[..value.len().min(VALUE_BYTES)]).into_owned(),
+        is_whole: value.len() <= VALUE_BYTES,
+        size: value.len(),
+    };
+    attrs.xattrs.iter().filter(|(name, _)| holds_values(name)).map(describe).collect()
+}
+
+/// Case, how an accent is encoded, and which way a slash leans do not matter to a search.
+fn folded(text: &str) -> String {
+    String::from_utf8_lossy(&hawser_model::NameRules::Windows.key(text.as_bytes())).replace('\\', "/")
+}
+
+/// Its kind, and every path and person that its entry names, in the page's spelling.
 fn words_of(view: &View, conflict: &Conflict, who: &mut Who) -> String {
-    let by = view.author_of(conflict);
-    let mut words = vec![spell(&conflict.path), conflict.kind.as_str().to_owned(), site_name(view, by.site)];
-    words.extend(who.user(by.uid).into_iter().chain(conflict.wanted.as_deref().map(spell)));
-    if let Some(Version { saved, .. }) = Side::Original.describe(view, conflict, who) {
-        words.extend(saved.user.into_iter().chain([saved.site]));
-    }
+    let paths = [&conflict.path].into_iter().chain(&conflict.copy_path).chain(&conflict.wanted);
+    let mut words = Vec::from_iter(paths.map(|path| format!("/{}", spell(path))));
+    let sides = [Side::Original, Side::Copy].map(|side| side.describe(view, conflict, who));
+    let deeds =
+        sides.into_iter().flatten().map(|it| it.saved).chain([who.deed(view, view.author_of(conflict))]);
+    let person = |it: Deed| format!("{} at {}", it.user.unwrap_or(format!("user {}", it.uid)), it.site);
+    words.extend(deeds.map(person).chain([conflict.kind.as_str().to_owned()]));
     folded(&words.join(" "))
 }
 
@@ -123,7 +172,7 @@ impl Node {
     pub(super) async fn search_conflicts(
         &self,
         at: &[Name],
-        Search { search, skip, ids, .. }: Search,
+        Search { search, skip, ids, choices: with_choices, .. }: Search,
     ) -> Result<Page, String> {
         let rows = self.fresh().await?;
         Ok(block_in_place(|| {
@@ -140,12 +189,17 @@ impl Node {
                 conflict: report(&Caller::ROOT, &view, conflict, &mut who),
                 original: Side::Original.describe(&view, conflict, &mut who),
                 copy: Side::Copy.describe(&view, conflict, &mut who),
+                keys: keys_of(conflict),
+                values: values_of(&view, conflict),
             };
+            let all = || found.iter().filter(|_| ids);
             Page {
                 total: found.len(),
                 first: found.iter().skip(skip).take(PER_PAGE).map(entry).collect(),
-                ids: found.iter().filter(|_| ids).map(|conflict| id(&view, conflict)).collect(),
-                paths: found.iter().filter(|_| ids).map(|conflict| spell(&conflict.path)).collect(),
+                ids: all().map(|conflict| id(&view, conflict)).collect(),
+                paths: all().map(|conflict| spell(&conflict.path)).collect(),
+                keys: all().map(keys_of).collect(),
+                choices: all().filter(|_| with_choices).map(|it| choices(&Caller::ROOT, &view, it)).collect(),
             }
         }))
     }

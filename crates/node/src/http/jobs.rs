@@ -79,7 +79,7 @@ impl Jobs {
             let kind = if kind == "resolve" { "resolve" } else { "restore" };
             let order = Order { kind, subject, request: Vec::new() };
             let error = format!(
-                "{}: not finished when the node stopped, so only a part may be done. Do it again.",
+                "{}: not finished when the node stopped, so only a part may be done. Look at what is there now before you repeat it.",
                 order.subject
             );
             let (progress, outcome) =
@@ -110,11 +110,13 @@ impl Jobs {
                     (watch::channel(None), watch::channel(Waiting::default()));
                 let (work, began) = (work(tell), SystemTime::now().into());
                 let note = Note { kind: order.kind.to_owned(), subject: order.subject.clone(), began };
-                let (request, data) = (order.request.clone(), self.node.get().map(|it| it.data.clone()));
+                let (request, node) = (order.request.clone(), self.node.get().cloned());
                 tokio::spawn(async move {
-                    let note = block_in_place(|| data.map(|data| note.leave(&data, &request)));
+                    let note = block_in_place(|| node.as_ref().map(|node| note.leave(&node.data, &request)));
                     let outcome = work.await.map(|it| serde_json::json!(it));
-                    block_in_place(|| note.filter(|_| outcome.is_ok()).map(std::fs::remove_file));
+                    // A refusal is an end like any other. But the node's own stop makes a job fail half-way.
+                    let is_cut_short = outcome.is_err() && node.is_some_and(|node| node.is_stopping());
+                    block_in_place(|| note.filter(|_| !is_cut_short).map(std::fs::remove_file));
                     done.send_replace(Some(outcome))
                 });
                 jobs.push(Job { order, began, progress, outcome: outcome.clone() });

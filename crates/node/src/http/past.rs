@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::Name;
+use hawser_model::{Added, Name};
 use hawser_tree::{Remains, View};
 use serde::Serialize;
 use tokio::task::block_in_place;
@@ -10,17 +10,24 @@ use tokio::task::block_in_place;
 use super::listing::encode;
 use crate::access::Caller;
 use crate::history::{Spot, kind_of};
+use crate::restore::is_all_back;
 use crate::serve::Node;
 use crate::who::Who;
 use crate::{Deed, HistoryReport};
 
 const MAX_LISTED: usize = 10_000;
 
+/// How many deleted things one page reads to learn which directories are whole again. Those beyond that stay listed.
+const MAX_COMPARED: usize = 20_000;
+
 #[derive(Serialize)]
 pub(super) struct Past {
     #[serde(flatten)]
     history: HistoryReport,
     restorable: Vec<Restorable>,
+    /// Of the current version, as in [`crate::PathReport`].
+    #[serde(with = "Added::<7361>")]
+    all_committed: Option<bool>,
 }
 
 #[derive(Serialize)]
@@ -30,7 +37,7 @@ struct Restorable {
     key: String,
     kind: &'static str,
     deleted: Deed,
-    /// It is a directory, and one has its name again or still.
+    /// It is a directory, and something has its name again or still.
     exists: bool,
 }
 
@@ -41,7 +48,11 @@ impl Node {
         let mut restorable = block_in_place(|| restorable(&rows.tree(), path));
         history.complete &= restorable.len() <= MAX_LISTED;
         restorable.truncate(MAX_LISTED);
-        Ok(Past { history, restorable })
+        let all_committed = match history.versions.iter().any(|it| it.state == "current") {
+            true => self.path_report(&Caller::ROOT, path).await.ok().and_then(|it| it.all_committed),
+            false => None,
+        };
+        Ok(Past { history, restorable, all_committed })
     }
 }
 
@@ -54,7 +65,7 @@ fn restorable(view: &View, path: &[Name]) -> Vec<Restorable> {
     let mut last = BTreeMap::<Name, Remains>::new();
     for remains in spot.dirs.iter().flat_map(|dir| view.restorable(*dir, None)) {
         let (name, body) = (remains.name(), &remains.branch.head.body);
-        let fits = shown(name).is_none_or(|it| it.body.is_directory() && body.is_directory());
+        let fits = body.is_directory() || shown(name).is_none();
         if fits && last.get(name).is_none_or(|other| other.order() < remains.order()) {
             last.insert(name.clone(), remains);
         }
@@ -62,7 +73,13 @@ fn restorable(view: &View, path: &[Name]) -> Vec<Restorable> {
             break;
         }
     }
-    let mut who = Who::default();
+    let (mut who, mut allowance) = (Who::default(), MAX_COMPARED);
+    last.retain(|name, _| {
+        let (Some(parent), Some(holder)) = (spot.shown_dir(), shown(name)) else { return true };
+        let deleted = spot.dirs.iter().flat_map(|dir| view.restorable(*dir, Some(name))).collect();
+        let inner = Spot::new(&Caller::ROOT, view, Some(holder), deleted);
+        !is_all_back(&Caller::ROOT, view, parent, &inner, &mut allowance)
+    });
     let describe = |(name, remains): (Name, Remains)| Restorable {
         name: name.to_string(),
         key: encode(name.as_bytes()),

@@ -1,4 +1,4 @@
-//! A note in the data directory for each job that has yet to succeed, so that the node's next life can say so.
+//! A note in the data directory for each job that has yet to end, so that the node's next life can say so.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
@@ -20,7 +20,7 @@ pub(super) struct Note {
 }
 
 impl Note {
-    /// Returns the file, to be removed when the job has succeeded. A full disk must not keep the job from running.
+    /// Returns the file, to be removed when the job has ended. A full disk must not keep the job from running.
     pub(super) fn leave(&self, data: &Path, request: &[u8]) -> PathBuf {
         let path = data.join(format!("{PREFIX}{}", short_id(&request)));
         let write = || -> io::Result<()> {

@@ -9,7 +9,7 @@ use hawser_tree::{Branch, Companion, Imported, Item, Listed, Remains, View, attr
 
 use super::DENIED;
 use crate::access::Caller;
-use crate::history::may_have;
+use crate::history::{Spot, may_have};
 use crate::who::site_name;
 
 /// Deletes by one user with no longer pause between them are taken for one act.
@@ -41,8 +41,16 @@ pub(super) enum Line {
 }
 
 impl Line {
+    /// Where the removal of the last directory at `spot` began, if any has been removed.
+    pub fn before_last_removal(view: &View, spot: &Spot) -> Option<Self> {
+        let removed = directories(&spot.deleted);
+        // A namesake from which nothing was deleted must not hide the directory that had the files.
+        let had_files = |dir: &&&Remains| view.restorable(dir.seen.object, None).next().is_some();
+        Some(Self::before_removal(view, &spot.dirs, removed.iter().find(had_files).or(removed.first())?))
+    }
+
     /// Where the user who removed `last` began to empty it. `dirs` are all that have had its path.
-    pub fn before_removal(view: &View, dirs: &[ObjectId], last: &Remains) -> Self {
+    fn before_removal(view: &View, dirs: &[ObjectId], last: &Remains) -> Self {
         let (mut dirs, mut deletes) = (dirs.to_vec(), BTreeMap::new());
         while let Some(dir) = dirs.pop() {
             for remains in view.restorable(dir, None) {
@@ -322,8 +330,23 @@ fn has_held(caller: &Caller, view: &View, item: &Item, file: &Remains) -> bool {
             && view.versions(item.seen, caller.as_reader()).any(|past| is_it(&past.version.body, &past.attrs))
 }
 
+/// The names under which the directory `old` may come back into `parent`, the best first.
+pub(super) fn names_for(view: &View, parent: &Item, old: &Remains) -> impl Iterator<Item = Name> + use<> {
+    // A directory that has been removed is still shown while something is in it.
+    let at = view.inodes_of(old.seen.object).first().and_then(|ino| view.locate(*ino));
+    let shown = at.filter(|at| at.dir == parent.ino).map(|at| at.name);
+    shown.into_iter().chain([old.name().clone()]).chain(names_beside(view, old))
+}
+
+/// Whether `item`, in `parent`, is a directory with the access that `old` had, or that a restore by the caller gives it.
+pub(super) fn can_stand_for(caller: &Caller, parent: &Item, item: &Item, old: &Remains) -> bool {
+    let (had, has) = (&old.branch.attrs, &item.attrs);
+    item.body.is_directory()
+        && (has.same_access(had) || has.same_access(&caller.nearest_attrs(had, true, &parent.attrs)))
+}
+
 /// Other names for it, which are the same at every site and on every run.
-pub(super) fn names_beside(view: &View, remains: &Remains) -> impl Iterator<Item = Name> + Clone + use<> {
+fn names_beside(view: &View, remains: &Remains) -> impl Iterator<Item = Name> + Clone + use<> {
     let (by, name) = (remains.branch.head.by, remains.name().clone());
     let site = site_name(view, by.site);
     let at =

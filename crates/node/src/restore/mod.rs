@@ -9,6 +9,7 @@
 mod bytes;
 mod choice;
 mod comparison;
+mod remainder;
 mod steps;
 pub(crate) mod to_time;
 
@@ -26,9 +27,11 @@ use tokio::sync::watch;
 use tokio::task::block_in_place;
 
 use self::choice::{
-    Contents, Line, contents, date_of, directories, goods, holder, is_directory, is_remake, names_beside,
+    Contents, Line, can_stand_for, contents, date_of, directories, goods, holder, is_directory, is_remake,
+    names_for,
 };
 use self::comparison::Goal;
+pub(crate) use self::remainder::is_all_back;
 use crate::RestoreReport;
 use crate::access::Caller;
 use crate::history::Spot;
@@ -154,7 +157,7 @@ impl Restorer<'_> {
                 let attrs = self.undoing_no_chown(spot, attrs, last, version.lamport);
                 (Imported { name, body: version.body, mtime: version.mtime, attrs }, had, parent)
             }
-            (_, Some(shown), _) if !shown.body.is_directory() => {
+            (_, Some(shown), _) if !shown.body.is_directory() && !spot.deleted.iter().any(is_directory) => {
                 return Err("it is not deleted\nhint: give --version, from `hawser history`".into());
             }
             (_, None, Some(last)) if !is_directory(last) => (
@@ -178,8 +181,8 @@ impl Restorer<'_> {
     ) -> Result<(), String> {
         let (spot, mut targets) = (&trail[path.len()], BTreeMap::new());
         let removed = directories(&spot.deleted);
-        let line = match (since, removed.first()) {
-            (Some(since), _) => {
+        let line = match since {
+            Some(since) => {
                 let seconds =
                     Time::from(SystemTime::now()).parts().0.saturating_sub_unsigned(since.as_secs());
                 // What came before this clock was put forward is dated that much too early.
@@ -190,14 +193,9 @@ impl Restorer<'_> {
                     held: block_in_place(|| self.node.site.view().log().held_before_states(heard)),
                 }
             }
-            (None, Some(last)) => self.read(|view| {
-                // A namesake from which nothing was deleted must not hide the directory that had the files.
-                let had_files = |dir: &&&Remains| view.restorable(dir.seen.object, None).next().is_some();
-                Line::before_removal(view, &spot.dirs, removed.iter().find(had_files).unwrap_or(last))
-            }),
-            (None, None) => {
-                return Err("it is not deleted\nhint: give --since 1h for what was deleted from it".into());
-            }
+            None => self
+                .read(|view| Line::before_last_removal(view, spot))
+                .ok_or("it is not deleted\nhint: give --since 1h for what was deleted from it")?,
         };
         if let (Some(dir), Some(_)) = (spot.shown_dir(), since) {
             Destination { dir: dir.clone(), path: path.to_vec(), predecessors: Vec::new() }
@@ -349,18 +347,8 @@ impl Restorer<'_> {
     /// Finds or makes the directory that is to stand for `old`. If something else has its name, it goes beside that.
     async fn enter(&mut self, parent: &Destination, old: &Remains) -> Result<Destination, String> {
         let attrs = &old.branch.attrs;
-        let as_restored = self.caller.nearest_attrs(attrs, true, &parent.dir.attrs);
-        let fits = |item: &Item| {
-            item.body.is_directory()
-                && (item.attrs.same_access(attrs) || item.attrs.same_access(&as_restored))
-        };
-        // A directory that has been removed is still shown while something is in it.
-        let is_shown = self.read(|view| {
-            let at = view.locate(*view.inodes_of(old.seen.object).first()?)?;
-            (at.dir == parent.dir.ino).then_some(at.name)
-        });
-        let beside = self.read(|view| names_beside(view, old));
-        for name in is_shown.into_iter().chain([old.name().clone()]).chain(beside) {
+        let fits = |item: &Item| can_stand_for(self.caller, &parent.dir, item, old);
+        for name in self.read(|view| names_for(view, &parent.dir, old)) {
             let path = parent.path_of(&name);
             if self.read(|view| view.lookup(parent.dir.ino, &name).is_err()) {
                 let thing = Imported { name: name.clone(), ..self.read(|view| goods(view, old)) };

@@ -17,6 +17,7 @@ use crate::people;
 /// Only loopback has it, so it is used from inside the node's own machine.
 const PORT: &str = "7480";
 const HOSTILE: &str = "<img src=x onerror=document.title='hacked'>\u{202e}?#%2F.dwg";
+const AS_ENGINEER: &str = "setpriv --reuid=7001 --regid=7001 --clear-groups";
 
 fn with_console(site: Site) -> Site {
     Site { serve_args: vec!["--http".into(), PORT.into()], ..site }
@@ -30,6 +31,11 @@ fn browse(lab: &Lab, scene: &str) {
     python.arg(lab.pid("bergen-1").unwrap().to_string());
     let output = python.env("HOME", lab.dir()).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+fn start_again(lab: &Lab) {
+    lab.start("bergen-1").unwrap();
+    eventually("the console", || lab.hawser("bergen-1", &["console"]).unwrap().status.success());
 }
 
 #[test]
@@ -194,6 +200,20 @@ fn the_console_does_not_call_a_backlog_nothing() {
 
 #[test]
 fn a_restore_that_its_node_broke_off_is_reported_and_can_be_finished() {
+    break_off_a_restore(|lab| lab.kill("bergen-1").unwrap());
+}
+
+#[test]
+fn so_is_one_whose_node_was_told_to_stop() {
+    break_off_a_restore(|lab| {
+        let pid = lab.pid("bergen-1").unwrap();
+        sh(lab.dir(), &format!("kill -TERM {pid}; kill -CONT {pid}"));
+        lab.stop("bergen-1").unwrap();
+    });
+}
+
+/// `end_node` finds the node paused, just after the restore has begun.
+fn break_off_a_restore(end_node: impl FnOnce(&Lab)) {
     if !privileged() {
         return;
     }
@@ -204,11 +224,169 @@ fn a_restore_that_its_node_broke_off_is_reported_and_can_be_finished() {
     people::run(&lab, "bergen", &format!("hawser import '{}' --to parts; rm -r parts", source.display()));
     seal(&lab, "bergen");
     browse(&lab, "break_off");
-    lab.kill("bergen-1").unwrap();
-    lab.start("bergen-1").unwrap();
-    eventually("the console", || lab.hawser("bergen", &["console"]).unwrap().status.success());
+    end_node(&lab);
+    start_again(&lab);
     browse(&lab, "broken_off");
     assert_eq!(listing(lab.mount("bergen").join("parts")).len(), 5000);
+}
+
+#[test]
+fn a_save_is_safe_in_a_conflict_that_is_not_drawn_or_has_moved() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([with_console(Site::new("bergen")), Site::new("skarv")]));
+    sh(lab.mount("bergen"), "mkdir parts");
+    converge(&lab);
+    lab.cut("skarv").unwrap();
+    sh(lab.mount("bergen"), "echo ashore | tee parts/bolt-{100..329}");
+    sh(lab.mount("skarv"), "echo aboard | tee parts/bolt-{100..329}");
+    seal(&lab, "bergen");
+    lab.heal("skarv").unwrap();
+    converge(&lab);
+    browse(&lab, "undrawn");
+    assert_eq!(sh(lab.mount("bergen"), "cat spares/bolt-{104,320,321}"), "newer work\nnew work\naboard\n");
+}
+
+#[test]
+fn each_kind_of_conflict_is_found_by_what_it_shows_and_offers_its_own_choices() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([with_console(Site::new("bergen")), Site::new("skarv")]));
+    let (bergen, skarv) = (lab.mount("bergen"), lab.mount("skarv"));
+    sh(
+        &bergen,
+        "mkdir plans; echo new > draft; echo first | tee hull note plans/{deck,mast}; chmod 666 plans/deck",
+    );
+    converge(&lab);
+    lab.cut("skarv").unwrap();
+    sh(&bergen, "mv draft filed; setfattr -n user.note -v ashore note; echo ashore | tee plans/{deck,mast}");
+    sh(&skarv, "mv draft hull; setfattr -n user.note -v aboard note; echo aboard > plans/mast");
+    sh(&skarv, &format!("echo aboard | {AS_ENGINEER} tee plans/deck"));
+    seal(&lab, "bergen");
+    lab.heal("skarv").unwrap();
+    converge(&lab);
+    browse(&lab, "kinds");
+    converge(&lab);
+    assert_eq!(listing(&skarv), ["hull", "note", "plans"]);
+    assert_eq!(sh(&skarv, "cat hull plans/{deck,mast}"), "new\naboard\nashore\n");
+    assert_eq!(sh(&skarv, r#"getfattr -d note | cut -sd'"' -f2 | sort"#), "aboard\nashore\n");
+    assert!(lab.conflicts("skarv").unwrap().is_empty());
+}
+
+#[test]
+fn going_back_goes_by_the_fields_on_screen_which_outlast_a_refresh() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([with_console(Site::new("bergen"))]));
+    sh(lab.mount("bergen"), "mkdir plans; echo first | tee plans/{a,b}; chmod 666 plans/a");
+    converge(&lab);
+    sh(lab.dir(), "date +%FT%T > before; sleep 1");
+    sh(lab.mount("bergen"), &format!("echo second > plans/b; echo second | {AS_ENGINEER} tee plans/a"));
+    converge(&lab);
+    browse(&lab, "filtered");
+    assert_eq!(sh(lab.mount("bergen"), "cat plans/a"), "first\n");
+}
+
+#[test]
+fn a_refused_restore_is_not_called_half_done() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("oslo"), with_console(Site::new("bergen"))]));
+    sh(lab.mount("bergen"), "echo first > hull");
+    converge(&lab);
+    lab.cut("bergen").unwrap();
+    sh(lab.mount("bergen"), "echo second > hull");
+    seal(&lab, "bergen");
+    browse(&lab, "refused");
+    lab.stop("bergen-1").unwrap();
+    start_again(&lab);
+    browse(&lab, "after_refusal");
+}
+
+#[test]
+fn a_node_that_was_down_when_a_link_went_gives_the_sites_last_contact() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([with_console(Site::new("bergen").nodes(3)), Site::new("skarv")]));
+    converge(&lab);
+    lab.stop("bergen-1").unwrap();
+    // The time that passes is the story.
+    sh(lab.dir(), "sleep 8; date +%FT%T > still-connected; sleep 4");
+    let is_connected = |node| lab.status(node).unwrap().raw["peers"][0]["connected"] == true;
+    eventually("both to see the link", || is_connected("bergen-2") && is_connected("bergen-3"));
+    lab.stop("skarv-1").unwrap();
+    eventually("the link to go", || !is_connected("bergen-2"));
+    start_again(&lab);
+    browse(&lab, "last_contact");
+}
+
+#[test]
+fn an_office_that_is_not_the_primary_counts_what_a_vessel_waits_for() {
+    if !privileged() {
+        return;
+    }
+    let lab =
+        fleet(Topology::new([Site::new("oslo"), with_console(Site::new("bergen")), Site::new("skarv")]));
+    converge(&lab);
+    lab.reshape("skarv", Link::new(0.5, 100, 0.0)).unwrap();
+    fs::write(lab.mount("oslo").join("chart"), noise(1, 40_000_000)).unwrap();
+    eventually("the office to have it", || {
+        fs::metadata(lab.mount("bergen").join("chart")).is_ok_and(|it| it.len() == 40_000_000)
+    });
+    browse(&lab, "others_backlog");
+}
+
+#[test]
+fn a_node_with_no_majority_is_not_called_silent() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([with_console(Site::new("bergen").nodes(3))]));
+    ["bergen-2", "bergen-3"].iter().for_each(|node| lab.kill(node).unwrap());
+    browse(&lab, "no_majority");
+}
+
+#[test]
+fn a_directory_is_listed_as_deleted_until_all_of_it_is_back_whatever_has_its_name() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([with_console(Site::new("bergen"))]));
+    sh(
+        lab.mount("bergen"),
+        "mkdir -p drawings surveys/north; echo first | tee drawings/a surveys/{a,north/b}",
+    );
+    converge(&lab);
+    sh(
+        lab.mount("bergen"),
+        "rm -r drawings surveys; mkdir -p surveys/north; echo list > drawings; echo first > surveys/a",
+    );
+    converge(&lab);
+    browse(&lab, "namesakes");
+    assert_eq!(sh(lab.mount("bergen"), "cat drawings drawings?*/a surveys/north/b"), "list\nfirst\nfirst\n");
+}
+
+#[test]
+fn any_wrong_key_leaves_the_form_to_sign_in() {
+    if !privileged() {
+        return;
+    }
+    browse(&fleet(Topology::new([with_console(Site::new("bergen"))])), "foreign_key");
+}
+
+#[test]
+fn the_console_can_be_read_on_a_phone_by_day_and_by_night() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([with_console(Site::new("bergen"))]));
+    fs::write(lab.mount("bergen").join("chart"), noise(1, 999_700)).unwrap();
+    browse(&lab, "legible");
 }
 
 #[test]
