@@ -30,7 +30,9 @@ export function standing(peer, summaries) {
   const said = Object.hasOwn(summaries, peer.site) ? summaries[peer.site] : null;
   const current = said?.age_seconds < OLD_AFTER_S && !peer.out_of_touch ? said : null;
   const bytes_to_send = peer.bytes_to_send ?? current?.remaining_bytes ?? null;
-  return { ...peer, said, current, bytes_to_send, seconds_left: peer.catch_up_seconds || current?.catch_up_seconds || null };
+  const isAllSeenHere = bytes_to_send === peer.bytes_to_send || !bytes_to_send;
+  const seconds_left = peer.catch_up_seconds || current?.catch_up_seconds || (isAllSeenHere ? peer.catch_up_seconds : null);
+  return { ...peer, said, current, bytes_to_send, seconds_left };
 }
 
 export function sites(site, summaries) {
