@@ -52,4 +52,20 @@ None was timed.
 
 ## What has been run
 
-Nothing yet: none of this has been compiled.
+In Chromium, on a build without optimisation and a crowded machine. **Each pass is a single run.**
+
+- **Passed:** the ten new tests, whose scenes are in the table above, and the older scenes `changed`, `deleted`, `double_click`, `paused` and `stranger`.
+  `undrawn`, `filtered`, `others_backlog`, `no_majority`, `foreign_key`, `legible` and `changed` ran before the last change to `remainder.rs`.
+- **Failed at first, by a fault of the product:** `namesakes`. A restored folder was listed again once a file was deleted from it. `has_left_again` covers that delete both as a draft
+  and in the log. Which of the two it was has not been established.
+- **Failed at first, by mistakes in the new tests:** `refused` expected another refusal's words, `kinds` misused `listing`, and `last_contact` could not parse an hour of one digit.
+- **No verdict:** `so_is_one_whose_node_was_told_to_stop`, which is `broken_off` after SIGTERM. It was ended after five minutes, in its last scene. So nothing has yet shown that `is_stopping` keeps a job's note.
+
+## What is left to do
+
+1. Run all of `console::` on an ordinary build. Not run at all: `work`, `absent`, `cut_off`, `reload`, `crowd`, `backlog`, `broken_off` after SIGKILL, and the test of the port.
+2. Run the new tests with `HAWSER_BIN` set to 0ec16ca0, to show that each failed before. `kinds` needs a later build, for level 5. Then repeat them 20 times.
+3. Run `make lint`, and the unit tests of `hawser-node`. Only `cargo fmt` has run to its end.
+4. Run the stories about restoring, since `Restorer::enter` now shares its choice with `remainder.rs`, and a file no longer stops the restore of a directory of its name.
+5. Run `last-contact-is-early-after-restart`, `people::`, and a site whose nodes have two releases, for `Question::LastContacts`.
+6. Have the change to `broken_off` judged, in `test-changes.md`.

@@ -3,7 +3,6 @@
 With HAWSER_SCREENSHOTS set to a directory, it leaves a picture of each page there.
 """
 
-import fcntl
 import os
 import signal
 import sys
@@ -447,10 +446,9 @@ def filtered():
 def refused():
     visit("history/hull")
     until(lambda: texts("td .badge")[:2] == ["current", "tentative"], "its state")
-    with mounted("hull").open("r+") as file:
-        fcntl.lockf(file, fcntl.LOCK_EX)
+    with mounted("hull").open("a"):
         press("Restore", asks=True)
-        see("Lately done", "a program at this site has it locked")
+        see("Lately done", "somebody at this site is writing to it")
 
 
 def after_refusal():
@@ -463,7 +461,7 @@ def last_contact():
     browser.get(address)
     shown = until(lambda: (cells := row("skarv"))[1:2] == ["cut off"] and cells[2], "the vessel's row")
     still_connected = datetime.fromisoformat((Path.home() / "still-connected").read_text().strip())
-    assert datetime.fromisoformat(shown[:19]) >= still_connected, shown
+    assert datetime.strptime(shown.rsplit(" ", 1)[0], "%Y-%m-%d %H:%M:%S") >= still_connected, shown
 
 
 def others_backlog():

@@ -28,14 +28,23 @@ pub(crate) fn is_all_back(
         let Some(dir) = stand_in(caller, view, &parent, &old) else { return false };
         let Contents { files, deleted_dirs, left_out, .. } =
             contents(caller, view, &dir, &[old.seen.object], &line);
-        // What has been deleted from the new directory is in that one's own history.
-        let is_from_old = |it: &Remains| it.branch.place.parent == old.seen.object;
-        if !left_out.is_empty() || files.iter().any(|(_, file)| is_from_old(file)) {
+        let is_missing =
+            |it: &Remains| it.branch.place.parent == old.seen.object && !has_left_again(view, &dir, it);
+        if !left_out.is_empty() || files.iter().any(|(_, file)| is_missing(file)) {
             return false;
         }
-        pending.extend(deleted_dirs.into_iter().filter(is_from_old).map(|it| (dir.clone(), it)));
+        pending.extend(deleted_dirs.into_iter().filter(is_missing).map(|it| (dir.clone(), it)));
     }
     true
+}
+
+/// Whether something of that name has since been in `dir`, and gone. That is for the history of `dir` to tell.
+fn has_left_again(view: &View, dir: &Item, gone: &Remains) -> bool {
+    let members = view.members_of(dir.ino).into_iter().flatten().map(|(seen, _)| seen.object);
+    members.filter(|member| *member != gone.branch.place.parent).any(|member| {
+        view.restorable(member, Some(gone.name())).next().is_some()
+            || !view.vacated_by(member, gone.name()).is_empty()
+    })
 }
 
 /// Takes what has been deleted beneath `dirs` from `allowance`, and says whether that was enough.

@@ -269,7 +269,7 @@ fn each_kind_of_conflict_is_found_by_what_it_shows_and_offers_its_own_choices() 
     converge(&lab);
     browse(&lab, "kinds");
     converge(&lab);
-    assert_eq!(listing(&skarv), ["hull", "note", "plans"]);
+    assert_eq!(sh(&skarv, "ls"), "hull\nnote\nplans\n");
     assert_eq!(sh(&skarv, "cat hull plans/{deck,mast}"), "new\naboard\nashore\n");
     assert_eq!(sh(&skarv, r#"getfattr -d note | cut -sd'"' -f2 | sort"#), "aboard\nashore\n");
     assert!(lab.conflicts("skarv").unwrap().is_empty());
