@@ -647,3 +647,7 @@ The same reader judged the new control of `retiring-drops-version-of-absent-auth
 
 `nfs-truncation-counts-as-roots.sh` demanded that `restore --by USER` undo a truncation whose user Ganesha never tells. With the same story it now demands that the log not blame root, that
 the restore fail and name the file, and that `--by '(unknown)'` bring the drawing back. It awaits a verdict.
+
+## With the console's twelve faults
+
+| The scene `broken_off` of `browser.py` | It pressed Restore even if the restore had finished before the node was killed. A directory that is all back is no longer listed, so it presses only if files are missing, and then demands that the directory leave the list. The count of 5,000 files is unchanged | Awaits a verdict |
