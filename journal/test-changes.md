@@ -646,8 +646,8 @@ Seed 224 of the new `dry-run-differs-from-pass` was set apart as a known failure
 The same reader judged the new control of `retiring-drops-version-of-absent-author` an allowed trade. It no longer covers a third site that is switched off and intact.
 
 `nfs-truncation-counts-as-roots.sh` demanded that `restore --by USER` undo a truncation whose user Ganesha never tells. With the same story it now demands that the log not blame root, that
-the restore fail and name the file, and that `--by '(unknown)'` bring the drawing back. It awaits a verdict.
+the restore fail and name the file, and that `--by '(unknown)'` bring the drawing back. **Accepted** by a reader who wrote neither: a wrong answer is traded for an honest refusal, the story is the same, and the drawing must still come back.
 
 ## With the console's twelve faults
 
-| The scene `broken_off` of `browser.py` | It pressed Restore even if the restore had finished before the node was killed. A directory that is all back is no longer listed, so it presses only if files are missing, and then demands that the directory leave the list. The count of 5,000 files is unchanged | Awaits a verdict |
+| The scene `broken_off` of `browser.py` | It pressed Restore even if the restore had finished before the node was killed. A directory that is all back is no longer listed, so it presses only if files are missing, and then demands that the directory leave the list. The count of 5,000 files is unchanged | Accepted by a reader who wrote neither. It skips only a press that has nothing to do, and demands one thing more |
