@@ -20,7 +20,7 @@ function signIn() {
   const field = el("input", { type: "password", "aria-label": "Credential", autocomplete: "off" });
   const submit = (event) => {
     event.preventDefault();
-    sessionStorage.credential = field.value.trim().replace(/.*#key=/, "");
+    sessionStorage.credential = field.value.trim().split("#key=").pop();
     field.blur();
     draw();
   };
