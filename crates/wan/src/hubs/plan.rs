@@ -108,6 +108,13 @@ impl Plan {
         self.hub_of(author).or(self.peers.contains_key(&author).then_some(author))
     }
 
+    /// The hub of `site`, if that is news since the `old` plan. So is the hub's own word, since it may hear of its ward last.
+    pub fn new_hub_of(&self, site: SiteId, old: &Self) -> Option<SiteId> {
+        let hub = self.hub_of(site)?;
+        let has_said = |plan: &Self| plan.standing(hub).is_some_and(|hub| hub.wards.contains(&site));
+        (old.hub_of(site) != Some(hub) || has_said(self) && !has_said(old)).then_some(hub)
+    }
+
     /// Whom to ask first.
     #[cfg(test)]
     pub fn source(&self, author: SiteId, spread: Spread) -> Option<SiteId> {

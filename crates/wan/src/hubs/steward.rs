@@ -54,6 +54,12 @@ impl Steward {
                     hubs.handle_traffic(self.began.elapsed(), &traffic);
                 }
                 let actions = hubs.poll();
+                // A new hub is at work before the other offices hear of it, and begin to ask.
+                if plan != *hubs.plan() {
+                    plan = hubs.plan().clone();
+                    fetcher.follow(plan.clone());
+                    marks.follow(plan.clone());
+                }
                 for (peer, message) in actions.messages {
                     if !marks.tell_hubs(peer, message) {
                         hubs.handle_unsent(peer);
@@ -65,11 +71,6 @@ impl Steward {
                 };
                 links.set_needless(&needless, actions.close_after);
                 links.set_appetite(appetite);
-                if plan != *hubs.plan() {
-                    plan = hubs.plan().clone();
-                    fetcher.follow(plan.clone());
-                    marks.follow(plan.clone());
-                }
             }
             let own = &plan.own;
             if (before.is_slow, before.hub) != (own.is_slow, own.hub) {

@@ -64,10 +64,15 @@ impl Puller {
         !self.seeking.began.is_empty()
     }
 
-    /// Moves the jobs that the new plan would have elsewhere. A small file is left where it is, unless that is a
-    /// slow site: it has been asked for, and is probably on its way.
+    /// Moves the jobs that the new plan would have elsewhere. A small file is probably on its way, so it is left where
+    /// it is, unless that is a slow site or its author has changed hubs.
     pub fn handle_plan(&mut self, plan: Plan) {
         let old = std::mem::replace(&mut self.plan, plan);
+        for job in self.jobs.values_mut() {
+            // That office may have lacked the file until now. To pass it over would draw a second copy from the author.
+            let hub = job.wanted.and_then(|wanted| self.plan.new_hub_of(wanted.author, &old));
+            job.route.tried.retain(|site| Some(*site) != hub);
+        }
         let is_late = |site: &&SiteId| old.peers.contains_key(site) && !self.plan.peers.contains_key(site);
         let is_replaced = |site: &SiteId| self.jobs.values().any(|job| self.misplaced(job) == Some(*site));
         for site in Vec::from_iter(self.peers.keys().filter(is_late).copied().filter(is_replaced)) {
@@ -75,7 +80,9 @@ impl Puller {
             self.handle_new_source();
         }
         let is_worth_it = |job: &Job, source: &SiteId| {
-            self.plan.is_slow(*source) || job.wanted.is_some_and(|wanted| wanted.class() != Class::Small)
+            let has_new_hub = |author| self.plan.new_hub_of(author, &old).is_some();
+            self.plan.is_slow(*source)
+                || job.wanted.is_some_and(|it| it.class() != Class::Small || has_new_hub(it.author))
         };
         let moves = self.jobs.iter().filter_map(|(key, job)| {
             Some((*key, (job.file, self.misplaced(job).filter(|source| is_worth_it(job, source))?)))

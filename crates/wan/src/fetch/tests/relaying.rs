@@ -263,3 +263,61 @@ fn a_source_that_only_ever_promises_a_small_file_is_passed_over() {
     }
     assert_eq!(asked, [id(PRIMARY), id(3)]);
 }
+
+#[test]
+fn an_office_that_lacked_a_file_is_asked_again_once_it_is_the_authors_hub() {
+    const OLD_HUB: usize = 3;
+    let mut world = World::unlinked(4, None);
+    [PRIMARY, OLD_HUB].into_iter().for_each(|peer| world.connect(HERE, peer));
+    world.save(1, &noise(1, 2 * MIB));
+    let plan = |peers: &[(usize, Standing)]| Plan {
+        me: id(HERE),
+        primary: id(PRIMARY),
+        peers: peers.iter().map(|(site, standing)| (id(*site), standing.clone().into())).collect(),
+        ..Plan::default()
+    };
+    let (now, Site { puller, tree, .. }) = (world.now, &mut world.sites[HERE]);
+    let asked = |puller: &mut crate::fetch::puller::Puller| {
+        let requests = puller.poll(now, tree).requests.into_iter();
+        Vec::from_iter(requests.filter_map(|(to, it)| matches!(it, Request::Blobs(..)).then_some(to)))
+    };
+    puller.handle_plan(plan(&[(PRIMARY, Standing::default())]));
+    assert_eq!(asked(puller), [id(PRIMARY)]);
+    puller.handle_answer(now, id(PRIMARY), Ticket(0), Answer::Lack);
+    assert_eq!(asked(puller), [id(OLD_HUB)]);
+
+    puller.handle_connected(id(AUTHOR));
+    puller.handle_plan(plan(&[
+        (PRIMARY, Standing { wards: [id(AUTHOR)].into(), ..Standing::default() }),
+        (AUTHOR, Standing { is_slow: true, hub: Some(id(PRIMARY)), ..Standing::default() }),
+    ]));
+    puller.handle_disconnected(id(OLD_HUB));
+    assert_eq!(asked(puller), [id(PRIMARY)]);
+}
+
+#[test]
+fn an_office_that_becomes_the_authors_hub_asks_the_author_even_for_a_small_file() {
+    let mut world = World::unlinked(3, None);
+    [PRIMARY, AUTHOR].into_iter().for_each(|peer| world.connect(HERE, peer));
+    world.save(1, &noise(1, 10_000));
+    let plan = |hub: usize| {
+        let office = |site: usize| Standing {
+            wards: (site == hub).then_some(id(AUTHOR)).into_iter().collect(),
+            ..Standing::default()
+        };
+        let vessel = Standing { is_slow: true, hub: Some(id(hub)), ..Standing::default() };
+        Plan {
+            me: id(HERE),
+            primary: id(PRIMARY),
+            own: office(HERE).into(),
+            peers: [(id(PRIMARY), office(PRIMARY).into()), (id(AUTHOR), vessel.into())].into(),
+            spares_links: false,
+        }
+    };
+    let (now, Site { puller, tree, .. }) = (world.now, &mut world.sites[HERE]);
+    for (hub, source) in [(PRIMARY, PRIMARY), (HERE, AUTHOR)] {
+        puller.handle_plan(plan(hub));
+        let asked = puller.poll(now, tree).requests.pop();
+        assert!(matches!(asked, Some((to, Request::Blobs(..))) if to == id(source)), "hub {hub}");
+    }
+}
