@@ -22,6 +22,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Drafts: how a save by replacement becomes one version](drafts.md)
 - [Which renames are saves](identity.md)
 - [One rule for unread work](unread-work.md)
+- [Records of unread work that last](lasting-records.md)
 - [Whose two seconds](stopwatch.md)
 - [Resolving a conflict saves what it keeps](resolving.md)
 - [No outcome widens access](private-work.md)

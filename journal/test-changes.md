@@ -600,3 +600,22 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 | Test | Change | Verdict |
 |---|---|---|
 | `mirror-takes-lost-file-for-deleted`, `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence` | They need a save that is lost whole, and got it from one bad sector, which was a bug. The pack now loses all from that sector on. Stories and verdicts are unchanged | Awaits a verdict |
+
+## With lasting records
+
+Where a copy has become a lasting record, the verdict demands that the record is listed, and gives the bytes, at the site that did not leave it. Rule 4 of the design takes that for a copy's equal.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `distant-deputies-leave-no-copy` | The two lists that another node renames into place must have exactly one lasting record and no copy. The other five must have one copy, as before, and now no record | Awaits a verdict |
+| `stale-editor-behind-changed-link-leaves-no-copy` | The six links that have changed must give exactly one lasting record and no copy. The seventh is as before | Awaits a verdict |
+| `stale-editor-of-a-directory-leaves-no-copy`, `stale-editor-of-large-directory-leaves-no-copy` | Each part must have a lasting record at both sites, and `resolve --unread --keep both` must bring each back | Awaits a verdict |
+| `own-move-makes-needless-copy` | It demands exactly one listed copy, since nobody asks whom `mv` works for. The control demands none | Awaits a verdict |
+| `unseen-version-keeps-its-room` | The deleted scan must have a lasting record, with its bytes, and give up its room once that is dismissed. It had to when its program ended | Awaits a verdict |
+| `unread-work-leaves-no-trace` | The record must be absent from `conflicts --json`, and named in the text at its author's site. It had to be absent from the text | Awaits a verdict |
+| The simulator's `Unread` check | It takes a record that has been closed for a trace too. It now demands a lasting record after a save, and compares those with the reference's | Awaits a verdict |
+| The simulator's reference | Namesakes do not merge in `Quarantine/`, as the manual says. No seed had come to that before 1609 | Awaits a verdict |
+| The simulator's reference | A save on a forgotten version descends from its file's first version, if a record has kept that. The rules always had it so | Awaits a verdict |
+| `a_copy_that_is_deleted_unread_leaves_only_a_record…` | The one record that Bergen has left must be a lasting one | Awaits a verdict |
+| Five tests of reclaiming in the simulator's `reclaiming.rs` and `missing.rs` | They dismiss the records that their blind saves leave. Their verdicts are as they were, and a new test demands that an open record keeps its version | Awaits a verdict |
+| `a_long_replay_goes_in_slices…` | Its writer reads the file first, so that the replay has as many operations as before | Awaits a verdict |

@@ -7,4 +7,4 @@ Status: fixed
 A read on another node is not noticed, and that lost the side just the same. So an append also goes to the side that has the name if it repeats a line from a copy's last 256 KiB, has that copy's last line inside a longer one, or is longer than 256 KiB.
 **Test.** `tests/defects/wishes/merged-log-loses-a-side.sh` and `tests/defects/wishes/log-merged-across-nodes.sh`.
 **Cost.** A program that only looks at the copy, such as a backup, may cause one more copy. So may each line that a log repeats.
-**What is left.** Any other append, such as a heading of one's own before the merge or a running logger's line, still passes the name to its site's side. Who then deletes the copies by a pattern deletes the other side, which stays in the history. Leaving the name alone would hide each line from the site that has just appended it.
+**What is left.** Any other append, such as a heading of one's own before the merge or a running logger's line, still passes the name to its site's side. Who then deletes the copies by a pattern deletes the other side, which gets [a lasting record](../lasting-records.md). Leaving the name alone would hide each line from the site that has just appended it.

@@ -17,9 +17,7 @@ use crate::attributes::change_times::ChangeTimes;
 use crate::callers::dead_files::DeadFile;
 use crate::callers::process::Threads;
 use crate::editors::Editors;
-use crate::editors::deputies::AskForReaders;
-use crate::editors::links::Links;
-use crate::editors::removals::{copy_strayed_edits, let_go_of_removals};
+use crate::editors::strays::copy_strayed_edits;
 use crate::error::Cause;
 use crate::in_use::guard::Guard;
 use crate::in_use::watch::LockFiles;
@@ -88,7 +86,6 @@ pub(crate) struct Shared {
     pub listings: ListingMemory,
     pub indexes: IndexMemory,
     pub editors: Mutex<Editors>,
-    pub links: Mutex<Links>,
     pub writers: Mutex<Writers>,
     /// How often this node had lost something when it last [took up its rewrites](crate::open::comeback).
     pub taken_up_at: Mutex<Fence>,
@@ -116,7 +113,6 @@ pub(crate) struct Shared {
     /// Has the kernel take an open file's lock, and [say when it has it](FileSystem::answer_probe).
     pub probe_inode_lock: OnceLock<Box<dyn Fn(Ino) -> JoinHandle<()> + Send + Sync>>,
     pub ask_neighbours: OnceLock<AskNeighbours>,
-    pub ask_for_readers: OnceLock<AskForReaders>,
     /// Whether a file can be mapped through a handle that bypasses the kernel's cache, as it can from Linux 6.6.
     pub can_bypass: AtomicBool,
     /// The major and minor number of the mount.
@@ -134,7 +130,6 @@ impl FileSystem {
         tasks.spawn(follow_open_files(site.clone(), files.clone()));
         let creating = Arc::new(RwLock::new(()));
         tasks.spawn(release_strays(site.clone(), files.clone(), creating.clone()));
-        tasks.spawn(let_go_of_removals(site.clone()));
         tasks.spawn(copy_strayed_edits(site.clone()));
         Self(Arc::new_cyclic(|shared| Shared {
             writing: Arc::default(),
@@ -154,7 +149,6 @@ impl FileSystem {
             write_back: OnceLock::new(),
             probe_inode_lock: OnceLock::new(),
             ask_neighbours: OnceLock::new(),
-            ask_for_readers: OnceLock::new(),
             can_bypass: true.into(),
             handles: Handles::new(),
             dir_handles: Handles::new(),
@@ -174,7 +168,6 @@ impl FileSystem {
             lost_names: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
             editors: Mutex::new(Editors::new()),
             nameless: Mutex::default(),
-            links: Mutex::new(Links::new()),
             found: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
             _tasks: {
                 tasks.spawn(autosave(shared.clone()));

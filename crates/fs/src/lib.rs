@@ -28,7 +28,6 @@ mod sqlite;
 pub use annex::{Errand, Steward};
 pub use attributes::opening_up::{AskNeighbours, ToSave};
 pub use attributes::{Metadata, STATE_XATTR, SetMetadata};
-pub use editors::deputies::{AskForReaders, WhoHasRead};
 pub use error::{Errno, Result};
 pub use file_system::{Caller, FileSystem};
 pub use fuse::locate::{Located, locate, overlaps};

@@ -42,7 +42,7 @@ pub(crate) enum Command {
     /// List other sites' versions that were replaced or deleted here, perhaps unread
     ///
     /// `hawser restore PATH --version ID` brings one back.
-    Unread(Query),
+    Unread(crate::history::Unread),
     /// List a file's versions or a directory's deleted names, or print one version
     History(crate::history::History),
     /// List who changed, moved or deleted what, newest first

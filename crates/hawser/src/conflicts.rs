@@ -8,10 +8,10 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::ValueEnum;
 use hawser_model::Name;
-use hawser_node::{ConflictReport, Request, Resolution, Response, Which};
+use hawser_node::{Client, ConflictReport, Request, Resolution, Response, UnreadFolder, Which};
 
 use crate::args::{BadUsage, Query, Running};
-use crate::ask::{ask, find, find_path, unexpected};
+use crate::ask::{ask, find, find_past_path, find_path, follow, unexpected};
 use crate::escape::plain;
 use crate::print;
 
@@ -24,6 +24,9 @@ pub(crate) struct Resolve {
     /// Or the conflict's id. This fails if either version has changed since it was listed
     #[arg(long, group = "which")]
     id: Option<String>,
+    /// Settle the records of unread work at or beneath the path, instead of a conflict. The copy is the version that was not read
+    #[arg(long, conflicts_with_all = ["id", "name", "redo"])]
+    unread: bool,
     /// Which of a file and its conflict copy to keep
     #[arg(long, group = "how", value_name = "WHICH")]
     keep: Option<Keep>,
@@ -58,9 +61,19 @@ pub(crate) fn list(args: Query) -> Result<()> {
         Some(path) => find_path(args.node, path)?,
         None => (find(args.node)?, Vec::new()),
     };
-    match ask(&data, Request::Conflicts(under))? {
-        Response::Conflicts(conflicts) => print::either(args.json, conflicts.as_slice(), in_words),
-        other => Err(unexpected(other)),
+    let conflicts = match ask(&data, Request::Conflicts(under.clone()))? {
+        Response::Conflicts(conflicts) => conflicts,
+        other => return Err(unexpected(other)),
+    };
+    print::either(args.json, conflicts.as_slice(), in_words)?;
+    if args.json {
+        return Ok(());
+    }
+    match ask(&data, Request::UnreadFolders(under)) {
+        Ok(Response::UnreadFolders(folders)) => print::either(false, folders.as_slice(), unread_in_words),
+        Ok(other) => Err(unexpected(other)),
+        // A node that has yet to be upgraded does not know the question.
+        Err(error) => Ok(writeln!(io::stderr(), "Records of unread work are left out: {error}")?),
     }
 }
 
@@ -74,13 +87,17 @@ pub(crate) fn resolve(args: Resolve) -> Result<()> {
         (None, None) if args.redo => Resolution::Redo,
         (None, None) => Resolution::Dismiss,
     };
-    let (data, which) = match args.id {
-        Some(id) => (find(args.node)?, Which::Id(id)),
-        None => {
-            find_path(args.node, &args.path.unwrap_or_default()).map(|(data, at)| (data, Which::At(at)))?
+    let path = args.path.unwrap_or_default();
+    let (data, request) = match args.id {
+        Some(id) => (find(args.node)?, Request::Resolve(Which::Id(id), how)),
+        None if args.unread => {
+            find_past_path(args.node, &path).map(|(data, at)| (data, Request::SettleUnread(at, how)))?
         }
+        None => find_path(args.node, &path).map(|(data, at)| (data, Request::Resolve(Which::At(at), how)))?,
     };
-    match ask(&data, Request::Resolve(which, how))? {
+    // To keep a version may take fetching it.
+    let answer = if args.unread { follow(Client::ask(&data, &request)?, None) } else { ask(&data, request) };
+    match answer? {
         Response::Resolved(report) => {
             print::either(args.json, &report, |out, report| writeln!(out, "{}", plain(&report.summary)))
         }
@@ -105,4 +122,18 @@ fn in_words(out: &mut dyn Write, conflicts: &[ConflictReport]) -> io::Result<()>
         0 => writeln!(out, "No open conflicts."),
         open => writeln!(out, "{}.", print::count(open as u64, "open conflict")),
     }
+}
+
+fn unread_in_words(out: &mut dyn Write, folders: &[UnreadFolder]) -> io::Result<()> {
+    if folders.is_empty() {
+        return Ok(());
+    }
+    writeln!(out, "\nWork that was replaced or deleted unread, and is kept until somebody settles it:")?;
+    for folder in folders {
+        let (count, size) = (print::count(folder.count, "version"), print::size(folder.bytes));
+        writeln!(out, "{}  ({count}, {size})", plain(&folder.path))?;
+        folder.in_words().iter().try_for_each(|line| writeln!(out, "  {}", plain(line)))?;
+    }
+    writeln!(out, "To list it: hawser unread FOLDER --all")?;
+    writeln!(out, "To settle it: hawser resolve FOLDER --unread --dismiss | --keep copy | --keep both")
 }

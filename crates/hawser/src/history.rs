@@ -70,12 +70,21 @@ pub(crate) fn list(args: History) -> Result<()> {
     }
 }
 
-pub(crate) fn unread(args: crate::args::Query) -> Result<()> {
+#[derive(clap::Args)]
+pub(crate) struct Unread {
+    #[command(flatten)]
+    query: crate::args::Query,
+    /// Also list the lasting records that other sites have left, as by replacing this one's work
+    #[arg(long)]
+    all: bool,
+}
+
+pub(crate) fn unread(Unread { query: args, all }: Unread) -> Result<()> {
     let (data, under) = match &args.path {
         Some(path) => find_past_path(args.node, path)?,
         None => (crate::ask::find(args.node)?, Vec::new()),
     };
-    match ask(&data, Request::Unread(under))? {
+    match ask(&data, if all { Request::AllUnread(under) } else { Request::Unread(under) })? {
         Response::Unread(report) => print::either(args.json, &report, unread_in_words),
         other => Err(unexpected(other)),
     }
@@ -91,14 +100,15 @@ fn unread_in_words(out: &mut dyn Write, report: &hawser_node::UnreadReport) -> i
     {
         let by = &batch[0].replaced;
         writeln!(out, "Replaced or deleted {} by {}", print::time(&by.time), person(by))?;
-        for hawser_node::UnreadVersion { path, version, .. } in batch {
+        for hawser_node::UnreadVersion { path, version, lasting, .. } in batch {
             let size = extent(&version.kind, version.size);
             writeln!(
                 out,
-                "  {}  {size:>9}  {}  (saved by {})",
+                "  {}  {size:>9}  {}  (saved by {}){}",
                 version.id,
                 plain(path),
-                person(&version.saved)
+                person(&version.saved),
+                if *lasting { "; kept until it is settled" } else { "" }
             )?;
         }
     }
@@ -106,6 +116,12 @@ fn unread_in_words(out: &mut dyn Write, report: &hawser_node::UnreadReport) -> i
         writeln!(
             out,
             "There are more: too many to list, or beneath a directory that you cannot list. Name a directory to see its own."
+        )?;
+    }
+    if report.versions.iter().any(|it| it.lasting) {
+        writeln!(
+            out,
+            "To settle a folder's: hawser resolve FOLDER --unread --dismiss | --keep copy | --keep both"
         )?;
     }
     writeln!(out, "To bring one back: hawser restore PATH --version ID")

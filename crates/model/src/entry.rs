@@ -157,6 +157,8 @@ impl Entry {
             | Action::Heir(_)
             | Action::CopiedBack
             | Action::OnFork(_)
+            | Action::Unread
+            | Action::Reviewed
             | Action::NoteLoss { .. }
             | Action::Stored
             | Action::Dropped

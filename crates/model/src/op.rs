@@ -168,6 +168,10 @@ pub enum Action {
     /// The author saw the version on the fork that began with this one. Should the version be forgotten, the next operation
     /// is for that fork, or for nothing.
     OnFork(VersionId),
+    /// The author is replacing or deleting the version, with no proof of having read it. It gets a record, and is not forgotten while that is open.
+    Unread,
+    /// Closes that record.
+    Reviewed,
 }
 
 /// What an [`Action::Absent`] says. Each says more than the one before.

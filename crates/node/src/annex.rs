@@ -46,6 +46,7 @@ impl Steward for AnnexSteward {
 impl Node {
     async fn status_text(&self, caller: &Caller) -> Result<String, String> {
         let (conflicts, notices) = (self.all_conflicts(caller).await?, self.notices(caller, &[]).await?);
+        let unread = self.unread_folders(caller, &[]).await?;
         let (contact, unsaved) = (self.wan.contact().await.unwrap_or_default(), self.unsaved().await);
         let rows = self.fresh().await?;
         Ok(block_in_place(|| {
@@ -78,6 +79,10 @@ impl Node {
             let conflicts =
                 [own, others].concat().into_iter().map(|it| format!("{}: {}", it.path, it.summary));
             lines.extend(section("Conflicts", conflicts));
+            if !unread.is_empty() {
+                let folders = unread.iter().map(|it| format!("{}: {}", it.path, it.in_words().join("; ")));
+                lines.extend(section("Folders with work that was replaced unread", folders));
+            }
             let elsewhere = Vec::from_iter(notices.iter().filter(|it| it.site != site)).into_iter();
             let elsewhere =
                 elsewhere.map(|it| format!("{}: {} at {}, since {}", it.path, it.user, it.site, it.since));

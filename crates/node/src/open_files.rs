@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_fs::{FileSystem, ToSave, WhoHasRead};
+use hawser_fs::{FileSystem, ToSave};
 use hawser_model::{NodeId, SiteName, codec};
 use hawser_net::{NodeAddr, Service};
 use hawser_site::{Holder, NodeStatus, Role, View};
@@ -32,9 +32,6 @@ pub(crate) const ANSWER_LIMIT: Duration = Duration::from_secs(1);
 /// How long opening something up waits for a neighbour that is up, but slow to save. No call may depend on a minority.
 const REWRITES_LIMIT: Duration = Duration::from_secs(5);
 
-/// How long a delete waits to hear who has read the file on a neighbour. One that is silent counts as down by then.
-const READERS_LIMIT: Duration = Duration::from_secs(2);
-
 /// How often the neighbours are told what Samba's users have read, and how much of that is kept for one that is away.
 const SIGHTINGS_EVERY: Duration = Duration::from_millis(200);
 const MAX_UNSENT_BYTES: usize = 4 << 20;
@@ -54,8 +51,8 @@ pub(crate) enum Question {
     Sightings(Vec<u8>),
     /// They have read these at some time, here or elsewhere. You may have missed that.
     EarlierSightings(Vec<u8>),
-    /// A file is about to leave a name, or come to it. The answer is a list of witnesses, where all others are one of files.
-    Readers(WhoHasRead),
+    /// No longer asked. Release 0.2 asks it with more, and makes nothing of the answer.
+    Readers,
     /// What have your programs claimed this file for? The answer is a list of uses.
     Uses(Ino),
     /// Which files are open for writing?
@@ -109,18 +106,6 @@ impl Node {
                 node.ask_neighbours::<Ino>(question, REWRITES_LIMIT).await.into_keys().collect()
             })
         }));
-        let asker = node.clone();
-        fs.ask_for_readers_by(Box::new(move |question| {
-            let node = asker.upgrade();
-            Box::pin(async move {
-                let Some(node) = node else { return Vec::new() };
-                node.ask_neighbours(Question::Readers(question), READERS_LIMIT)
-                    .await
-                    .into_values()
-                    .flatten()
-                    .collect()
-            })
-        }));
         self.net.serve(Service::Mount, move |from, question| {
             let (node, fs, farewells) = (node.upgrade(), fs.clone(), farewells.clone());
             async move {
@@ -146,10 +131,6 @@ impl Node {
                     (Ok(Question::EarlierSightings(records)), _) => {
                         fs.fill_in_sightings(&records);
                         Vec::new()
-                    }
-                    (Ok(Question::Readers(question)), _) => {
-                        let readers = hawser_site::blocking(move || fs.who_has_read(question)).await;
-                        return Bytes::from(codec::encode(&readers));
                     }
                     (Ok(Question::Writing), _) => fs.open_for_writing(),
                     _ => fs.unsaved().await,

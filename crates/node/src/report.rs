@@ -368,7 +368,7 @@ pub struct VersionReport {
     pub kept: Option<Deed>,
 }
 
-/// Other sites' versions that were replaced or removed at this one, with no proof that they had been read.
+/// Other sites' versions that were replaced or removed, with no proof that they had been read.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UnreadReport {
     /// The last to go first.
@@ -386,6 +386,22 @@ pub struct UnreadVersion {
     pub version: VersionReport,
     /// Who replaced or removed it.
     pub replaced: Deed,
+    /// Every site has the record, and it keeps the version until it is settled. Any other is this site's, and ends with the history.
+    #[serde(with = "hawser_model::Added::<6403>")]
+    pub lasting: bool,
+}
+
+/// The lasting records of one folder, and perhaps of those beneath it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct UnreadFolder {
+    /// From the tree's root.
+    pub path: String,
+    /// How many there are.
+    pub count: u64,
+    /// The size of their versions.
+    pub bytes: u64,
+    /// The last few.
+    pub latest: Vec<UnreadVersion>,
 }
 
 /// The last thing to have had a name.

@@ -122,9 +122,9 @@ pub enum Command {
     Recognise(Claim),
     /// A site to which this one delivers its entries has forgotten these versions, which were moved or kept here.
     SaveForgotten(Vec<Forgotten>),
-    /// The programs that made these removals will not fill the names again.
+    /// No longer written, and does nothing.
     LetGoOfUnseen(Vec<hawser_tree::Removal>),
-    /// A file is about to be taken from a name, where these other processes have read one.
+    /// A file is about to be moved aside for its successor: see [`hawser_tree::Witness`].
     HoldUnseen(hawser_tree::At, Vec<hawser_tree::Witness>),
     /// Deals with some of [`View::strays`](hawser_tree::View::strays).
     CopyStrays(Vec<hawser_model::ObjectId>),
@@ -340,10 +340,8 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             }
         }
         Command::MarkStuck(draft) => tree.mark_stuck(*draft),
-        Command::LetGoOfUnseen(removals) => tree.let_go_of_unseen(removals),
-        Command::HoldUnseen(at, readers) => {
-            readers.iter().for_each(|reader| tree.hold_if_unseen(at, *reader))
-        }
+        Command::LetGoOfUnseen(_) => {}
+        Command::HoldUnseen(at, witnesses) => tree.note_making_way(at, witnesses),
         Command::CopyStrays(records) => records.iter().for_each(|record| tree.copy_strays(*record, writer)),
         Command::SyncDir { uid, dir, successors } => tree.confirm_removals(*uid, *dir, successors),
         Command::NodeGone(node) => tree.node_gone(*node, writer),

@@ -295,7 +295,7 @@ impl Intake<'_, '_> {
                 check(op.seen, earlier(None))?;
                 return check(first_of(to.parent), earlier(Some(true)));
             }
-            Action::Absorb | Action::SetAside { .. } | Action::Keep | Action::Reinstate => {
+            Action::Absorb | Action::SetAside { .. } | Action::Keep | Action::Reinstate | Action::Unread => {
                 return check(op.seen, earlier(Some(false)));
             }
             Action::NoteLoss { .. } => return check(op.seen, earlier(Some(true))),

@@ -12,12 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::attributes::{note_if_set_aside, set_attrs};
 use crate::deletes::{absorb, delete, revive};
-use crate::forget;
 use crate::moves::{Move, guard, leave_trail, lies_in, relocate};
 use crate::object::{
     Arrival, Aside, Branch, Doubt, Note, NoteKind, Object, OldVersion, Stamp, Trail, Version,
 };
 use crate::saves::{advance, fork, version};
+use crate::{forget, unread};
 
 /// The most lost files that one directory has records of, since all of those are read with it.
 const MAX_LOSSES: usize = 256;
@@ -325,6 +325,9 @@ pub fn apply(
             Ok(Outcome::Applied)
         }
         Action::OnFork(_) => Ok(Outcome::Applied),
+        Action::Unread | Action::Reviewed if is_forgotten => Ok(Outcome::AlreadyDone),
+        Action::Unread => Ok(unread::open(branch, &seen.version, context)),
+        Action::Reviewed => Ok(unread::close(branch, seen.version.id)),
         Action::Lack { has } => {
             if branch.head.id == seen.version.id && !branch.head.stored {
                 let site = context.arrival.by.site;

@@ -18,6 +18,7 @@ use hawser_model::{Action, Attrs, Name, ObjectId, Op, Place, Seen, VersionId};
 use crate::apply::{Context, Outcome, Surroundings};
 use crate::object::{Branch, Dismissal, NoteKind, Object, OldVersion, Version};
 use crate::saves::version;
+use crate::unread::puts_off_forgetting;
 
 /// Who else could read the file has been forgotten with it.
 const FILE_MODE: u16 = 0o600;
@@ -75,21 +76,37 @@ pub(crate) fn forget(
     let Some(object) = state.as_mut().filter(is_due) else { return };
     let Some(found) = object.find(seen.version, || around.old_version(seen)) else { return };
     let branch = &mut object.branches[found.branch];
-    if branch.head.id != seen.version {
+    if branch.head.id == seen.version {
+        if let Some(removal) = branch.removal() {
+            branch.dismissed = Some(Dismissal { forgotten: true, ..removal });
+            puts_off_forgetting(branch, seen.version);
+        }
+    } else {
+        // Nobody keeps its bytes any more, so no primary can be asked to hold them.
+        branch.fallback.take_if(|(_, version)| *version == seen.version);
+        let had_record = branch.unread_record(seen.version).is_some();
+        if puts_off_forgetting(branch, seen.version) {
+            return;
+        }
         branch.late_changes.retain(|late| late.depths != (found.version.depth..found.version.depth + 1));
         let begins_here =
             branch.late_changes.iter_mut().filter(|late| late.depths.start == found.version.depth);
         begins_here.for_each(|late| late.depths.start += 1);
-        // Nobody keeps its bytes any more, so no primary can be asked to hold them.
-        branch.fallback.take_if(|(_, version)| *version == seen.version);
-        return around.forget_old_version(seen);
+        around.forget_old_version(seen);
+        // Otherwise no deleted branch has been waiting for it.
+        if !had_record {
+            return;
+        }
     }
-    branch.dismissed =
-        branch.removal().map(|removal| Dismissal { forgotten: true, ..removal }).or(branch.dismissed);
+    // A version that its record has kept may count as deleted only because one on a later branch is.
+    if object.branches.iter().flat_map(|it| &it.unread).any(|record| record.is_overdue) {
+        return;
+    }
     // Old versions name their branches by position, so only the last can go.
-    while let Some(last) =
-        object.branches.pop_if(|last| last.removal().is_some_and(|removal| removal.forgotten))
-    {
+    let may_go = |last: &mut Branch| {
+        last.removal().is_some_and(|removal| removal.forgotten) && last.open_unread().next().is_none()
+    };
+    while let Some(last) = object.branches.pop_if(may_go) {
         around.forget_old_version(Seen { version: last.head.id, ..seen });
     }
     state.take_if(|object| object.branches.is_empty());

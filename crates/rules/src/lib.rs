@@ -14,6 +14,7 @@ mod guarding;
 mod moves;
 mod object;
 mod saves;
+mod unread;
 
 pub use apply::*;
 pub use ascent::Ascent;
@@ -21,3 +22,4 @@ pub use backup_name::{ends_like_a_backup, is_backup_of, split_extension};
 pub use forget::recovered_place;
 pub use guarding::Guarding;
 pub use object::*;
+pub use unread::UnreadRecord;

@@ -16,6 +16,7 @@ use hawser_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::guarding::Guarding;
+use crate::unread::UnreadRecord;
 
 /// How many former places a branch remembers.
 const MAX_FORMER_PLACES: usize = 4;
@@ -73,6 +74,9 @@ pub struct Branch {
     /// See [`hawser_model::Action::Heir`].
     #[serde(with = "Added::<7461>")]
     pub heir: Option<Box<ObjectId>>,
+    /// Of those of its versions that were replaced or deleted unread, oldest first.
+    #[serde(with = "Added::<6401>")]
+    pub unread: Vec<UnreadRecord>,
 }
 
 /// A version that was renamed to make way for its successor, and goes on as a file of its own.
@@ -395,6 +399,7 @@ impl Branch {
             doubts: Vec::new(),
             absence: None,
             heir: None,
+            unread: Vec::new(),
         }
     }
 

@@ -216,7 +216,7 @@ impl<'a> Tree<'a> {
             choices: old.choices.clone(),
             unseen: old.unseen.clone(),
             stray: old.stray.clone(),
-            moved_from: old.moved_from.clone(),
+            moved_from: Vec::new(),
             births: old.births.clone(),
             ..*old
         };

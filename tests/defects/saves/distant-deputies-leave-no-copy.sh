@@ -1,7 +1,8 @@
 #!/bin/bash
 # Harm: lost data
 # Needs: a program that has other processes take unusual steps of its save
-# Story: Relatives of deputy-on-another-node-leaves-no-copy, in which the script has started none of those processes. Each must leave one copy. Breaks P4.
+# Story: Relatives of deputy-on-another-node-leaves-no-copy, in which the script has started none of those processes. Each must leave one copy, or if a process on another node
+#   puts the script's file in place, a lasting record. Breaks P4.
 #   What the script does not write again stays deleted, and what somebody has read and replaced stays replaced.
 . "$(dirname "$0")/../lib.sh"
 
@@ -32,9 +33,11 @@ must mv "$B/second" "$B/renamed-here.txt"
 must mv "$B2/three" "$B2/removed-and-renamed.txt"
 settle
 for list in $lists; do
-    grep -q ashore "$S/$list.txt" && [ "$(grep -lsx "$list at sea" "$S"/* | wc -l)" = 1 ] || missing+=" $list"
+    copies=$(grep -lsx "$list at sea" "$S"/* | wc -l) records=$(kept_unread skarv-1 "$S/$list.txt" | grep -cx "$list at sea")
+    case $list in renamed-over | removed-and-renamed) expected="0 1" ;; *) expected="1 0" ;; esac
+    grep -q ashore "$S/$list.txt" && [ "$copies $records" = "$expected" ] || missing+=" $list"
 done
-[ -z "${missing:-}" ] || shows "not one copy each of the vessel's versions:$missing"
+[ -z "${missing:-}" ] || shows "not one copy or record each of the vessel's versions:$missing"
 ! grep -qs "deleted at sea" "$S"/* || shows "a deleted list is back"
 ! grep -qs "superseded at sea" "$S"/* || shows "a version that another program had read and replaced is back"
 holds "$(ls "$S" | wc -l) files"

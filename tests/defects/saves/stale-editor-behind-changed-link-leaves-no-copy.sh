@@ -2,7 +2,7 @@
 # Harm: lost data
 # Needs: ordinary use
 # Story: An editor loads drawings. Another site then points a link in their path at a newer revision, or leaves a link in the place of their directory
-#   or of the drawing itself. The editor saves to the same paths, and replaces drawings that it never saw, with no copy. Breaks P4.
+#   or of the drawing itself. The editor saves to the same paths, and replaces drawings that it never saw, with no copy. Each must have a lasting record. Breaks P4.
 # Cause: a reading was known by its directory and its real path, and the link now leads to others.
 . "$(dirname "$0")/../lib.sh"
 
@@ -24,7 +24,12 @@ must sh -ec "cd '$B'; ln -sfn new retargeted/current; ln -sfn '$S/absolute/new' 
 settle
 for case in $cases; do must does cad "with open('$S/$case/current/hull', 'w') as file: file.write('edited')"; done
 settle
-lost=$(for case in $cases; do grep -rqs ashore "$S/$case" || echo "$case"; done)
-[ -z "$lost" ] || shows "the office's drawing is in no file:" $lost
+for case in $cases; do
+    copies=$(grep -rls ashore "$S/$case" | wc -l) records=$(kept_unread bergen-1 "$B/$case/$([ "$case" = unlinked ] && echo current || echo new)/hull" | grep -c ashore)
+    # There the editor never comes to that drawing.
+    [ "$case" = unchanged ] && expected="1 0" || expected="0 1"
+    [ "$copies $records" = "$expected" ] || lost+=" $case"
+done
+[ -z "${lost:-}" ] || shows "the office's drawing is not kept, once:$lost"
 [ "$(ls "$S/unchanged/old")" = hull ] || shows "a save through a link that has not changed left a copy"
 holds

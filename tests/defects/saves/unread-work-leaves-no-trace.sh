@@ -46,7 +46,8 @@ settle
 ! grep -qs "other at sea" "$B/after-delete "* || unread=("${unread[@]:1}")
 [ "$(listed on bergen-2)" = "${unread[*]}" ] || shows "the records are of: $(listed on bergen-2)"
 on bergen-1 unread "$B/folder" | grep -q "folder/deep/part  (saved by root at skarv)" || shows "a deleted folder's record is not listed"
-! on bergen-1 conflicts | grep -q split || shows "a record passes for a conflict"
+! on bergen-1 conflicts --json | grep -q split || shows "a record passes for a conflict"
+on skarv-1 conflicts "$S/split" | grep -q "split, as root at skarv saved it, .* by root at bergen" || shows "its author is not told"
 [[ $(HAWSER_DATA=$(data bergen-1) listed as 7001 "$HAWSER") == *"patched restarted split" ]] || shows "another user is told too much, or too little"
 
 while read -r path id; do

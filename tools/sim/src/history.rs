@@ -169,6 +169,8 @@ pub enum Act {
 
     /// Settles a conflict about this name or copy, in the way that has this place in `Resolution::ALL`.
     Resolve(Path, usize),
+    /// Dismisses all lasting records of unread work.
+    DismissUnread,
 
     /// Loads a file into an editor, whose saves under that path are based on it from then on.
     Load(Path),

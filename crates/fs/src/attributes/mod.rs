@@ -10,7 +10,7 @@ use hawser_tree::{Call, CallError, Ino, Item};
 
 use crate::callers::inquiry::Inquiry;
 use crate::callers::process::Process;
-use crate::editors::{Editor, Tie};
+use crate::editors::{Address, Editor, Tie};
 use crate::error::Cause;
 use crate::file_system::now;
 use crate::locks::lost::Program;
@@ -128,9 +128,6 @@ impl FileSystem {
         let link = self.item(&rows, ino)?.0;
         let Body::Symlink(target) = link.body else { return Err(Errno::INVAL) };
         self.note_reading_of_link(caller, &rows, ino, link.seen).await;
-        if let Some(path) = rows.tree().path(ino) {
-            self.0.links.lock().note(caller.thread, path, &target);
-        }
         Ok(target)
     }
 
@@ -138,7 +135,7 @@ impl FileSystem {
     /// a file there, has seen nothing new.
     async fn note_reading_of_link(&self, caller: Caller, rows: &hawser_site::View, ino: Ino, seen: Seen) {
         let Some((at, _)) = self.reached_by(rows, ino) else { return };
-        let name = self.address_in(rows, caller, &at);
+        let name = Address::new(rows, &at);
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
         let basis = self.0.editors.lock().basis(editor, name).filter(|it| it.seen != seen);
         let earlier = basis.and_then(|it| rows.tree().branch_of(it.seen));

@@ -110,12 +110,6 @@ impl Process {
         self.pid
     }
 
-    /// The user as whom it uses files, unless it has ended or is hidden.
-    pub fn user(self) -> Option<u32> {
-        let status = read_proc(self.pid, "status")?;
-        status.lines().find_map(|line| line.strip_prefix("Uid:"))?.split_whitespace().nth(3)?.parse().ok()
-    }
-
     /// The ancestor that started its program, of which it is a fork. That may be itself.
     pub fn first_of_its_name(self) -> u32 {
         let name = read_proc(self.pid, "comm");

@@ -5,24 +5,22 @@
 //! may outlive the node's process, so the table is also kept in [a file](crate::editors::editors_file).
 //!
 //! Only what this node has itself seen a process read or save is proof. All else is [marked as a guess](Basis::may_be_outdated).
-//! So an entry that is wrong or forgotten turns a conflict copy into [a record](hawser_tree::Unread), and loses nothing.
+//! So an entry that is wrong or forgotten turns a conflict copy into [a lasting record](hawser_tree::Unread), and loses nothing.
+//! Each process counts for itself alone. Only a file that is renamed into place is the save of whoever wrote it.
 //!
 //! An editor behind Samba also outlives its connection, and with it the process that acts for it. A new connection
 //! therefore starts from what its user last saw through Samba. It may come to another node, or after a reboot, so that table is
 //! passed on to the neighbours, and kept in the data directory.
 
-pub(crate) mod deputies;
 pub(crate) mod editors_file;
-pub(crate) mod links;
 pub(crate) mod perusal;
-pub(crate) mod removals;
 mod rereadings;
-mod successors;
+pub(crate) mod strays;
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
-use hawser_model::{Kind, Name, NodeId, Seen, codec};
+use hawser_model::{Kind, Name, Seen, codec};
 use hawser_site::View;
 use hawser_tree::{At, Basis, Ino, Item, Remover};
 use serde::de::DeserializeOwned;
@@ -54,33 +52,24 @@ pub(crate) struct NameKey(u64, u64);
 
 /// The ways in which a program can come back to a name: by its directory, wherever that has been moved, and by its path,
 /// whichever directory that leads to by then. Neither has an inode number, since those change when a site is rebuilt.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct Address {
     in_directory: NameKey,
     by_path: Option<NameKey>,
-    /// The path as the program gave it, if that has [a symbolic link](crate::editors::links) in it.
-    by_link: Option<NameKey>,
 }
 
 impl Address {
-    /// `way_to` gives the program's own path for the real one.
-    pub fn new(rows: &View, at: &At, way_to: impl FnOnce(&[Name]) -> Option<Vec<Name>>) -> Self {
+    pub fn new(rows: &View, at: &At) -> Self {
         let view = rows.tree();
         let key = |name: &Name| hash(view.genesis().names.key(name.as_bytes()));
-        let in_directory = |dir, name| NameKey(hash(view.owner_of(dir)), key(name));
-        let path = rows.path(at.dir).map(|above| [above, vec![at.name.clone()]].concat());
-        let way = path.as_deref().and_then(way_to);
-        let [by_path, by_link] = [&path, &way].map(|path| match path.as_ref()?.split_last()? {
-            (name, []) => Some(in_directory(Ino::ROOT, name)),
-            (name, above) => Some(NameKey(hash(Vec::from_iter(above.iter().map(key))), key(name))),
-        });
-        let by_path = by_path.filter(|_| at.dir != Ino::ROOT);
-        Self { in_directory: in_directory(at.dir, &at.name), by_path, by_link }
+        let above = rows.path(at.dir).filter(|_| at.dir != Ino::ROOT);
+        let by_path = above.map(|above| NameKey(hash(Vec::from_iter(above.iter().map(key))), key(&at.name)));
+        Self { in_directory: NameKey(hash(view.owner_of(at.dir)), key(&at.name)), by_path }
     }
 
-    /// The surest first.
+    /// The surer first.
     pub fn keys(self) -> impl Iterator<Item = NameKey> {
-        [self.in_directory].into_iter().chain(self.by_path).chain(self.by_link)
+        [self.in_directory].into_iter().chain(self.by_path)
     }
 }
 
@@ -164,7 +153,7 @@ pub(crate) struct Editors {
     /// See [`Self::keeps_unread_bytes`].
     saving_unread: Recent<(Process, NameKey), ()>,
     /// For each file that may be the temporary one of a save, who has created it and who has filled it while it was empty. With `mktemp` those differ.
-    makers: Recent<Ino, [Option<Process>; 2]>,
+    makers: Recent<Ino, [Option<Editor>; 2]>,
     /// The file that each process has created last.
     last_made: Recent<Process, Ino>,
     /// The records that `samba_users` has gained on this node, and that the neighbours have yet to be sent.
@@ -190,16 +179,11 @@ impl Editors {
         self.sighting(editor?, name).map(|sighting| sighting.basis)
     }
 
-    /// `editor`, on `node`, as it is about to take `present` from `name`. A guess never passes for having read that.
-    pub fn remover(
-        &self,
-        editor: Editor,
-        node: NodeId,
-        name: Address,
-        present: Option<Seen>,
-    ) -> Option<Remover> {
-        let read = self.basis(Some(editor), name).filter(|basis| Some(*basis) != present.map(guess))?.seen;
-        Some(Remover { read, node, process: (!editor.process.is_samba()).then(|| editor.process.life()) })
+    /// `editor`, as it is about to take `present` from `name`. A guess never passes for having read that.
+    pub fn remover(&self, editor: Editor, name: Address, present: Seen) -> Option<Remover> {
+        self.basis(Some(editor), name)
+            .filter(|basis| *basis != guess(present))
+            .map(|it| Remover::new(it.seen))
     }
 
     /// Whether `process` itself has opened or saved a file under `name`.
@@ -207,26 +191,21 @@ impl Editors {
         self.processes.find(process, name).is_some()
     }
 
-    /// The running processes, other than Samba's, that have read or saved a file under `name`.
-    pub fn readers(&self, name: Address) -> Vec<Process> {
-        let readers = self.processes.readers.keys().copied().filter(|it| self.has_used(*it, name));
-        readers.filter(|process| !process.is_samba() && process.may_be_running()).collect()
+    /// Whose save it is if `mover` renames `file` to `name`: its own, unless it does not know that name, and the file's maker does.
+    pub fn saver(&self, mover: Editor, file: Ino, name: Address) -> Editor {
+        let makers = self.makers.get(&file).into_iter().flatten().flatten().rev().copied();
+        [mover].into_iter().chain(makers).find(|it| self.sighting(*it, name).is_some()).unwrap_or(mover)
     }
 
     /// Whether `process` has created `file` or written it from empty, and has yet to put it in a document's place.
     pub fn is_maker(&self, process: Process, file: Ino) -> bool {
-        self.makers.get(&file).is_some_and(|makers| makers.contains(&Some(process)))
-    }
-
-    /// Whether a process of this node is known to have put the bytes into `file`.
-    pub fn was_filled_here(&self, file: Ino) -> bool {
-        self.makers.get(&file).is_some_and(|[_, writer]| writer.is_some())
+        self.makers.get(&file).is_some_and(|makers| makers.iter().flatten().any(|it| it.process == process))
     }
 
     /// `editor` has saved the first bytes of `file`.
     pub fn gave_first_bytes(&mut self, editor: Editor, file: Ino) {
         let creator = self.makers.get(&file).and_then(|[creator, _]| *creator);
-        self.makers.insert(file, [creator, Some(editor.process)]);
+        self.makers.insert(file, [creator, Some(editor)]);
     }
 
     /// The process is saving a file of which it has [read only a part](perusal). To save the rest is no proof of having seen it.
@@ -267,7 +246,7 @@ impl Editors {
             if file.body.kind() == Kind::Symlink { Tie::Link } else { Tie::Used },
         );
         if let Some(Editor { process, .. }) = editor {
-            self.makers.insert(file.ino, [Some(process), None]);
+            self.makers.insert(file.ino, [editor, None]);
             if file.body.kind() == Kind::File {
                 self.last_made.insert(process, file.ino);
             }
@@ -351,6 +330,13 @@ impl Editors {
 }
 
 impl FileSystem {
+    /// What the site is to be told of `editor`, which is about to take the file `at` from its name.
+    pub(crate) async fn remover(&self, editor: Option<Editor>, at: &At, name: Address) -> Option<Remover> {
+        let (editor, file) = editor.zip(self.item_at(at))?;
+        self.review_rereading(editor, name).await;
+        self.0.editors.lock().remover(editor, name, file.seen)
+    }
+
     /// What Samba's users have read or saved on this node since the last call, for [`Self::add_sightings`] on the others.
     pub fn take_sightings(&self) -> Vec<u8> {
         std::mem::take(&mut self.0.editors.lock().news)
@@ -428,9 +414,7 @@ impl<R: Copy + Eq + Hash + Serialize + DeserializeOwned> Table<R> {
     }
 
     fn find(&self, reader: R, name: Address) -> Option<Sighting> {
-        name.keys().find_map(|key| {
-            self.get(reader, key).filter(|it| it.tie != Tie::Link || Some(key) != name.by_link)
-        })
+        name.keys().find_map(|key| self.get(reader, key))
     }
 
     /// Returns whether that is news.

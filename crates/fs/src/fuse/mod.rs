@@ -113,7 +113,6 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     let MountOptions { mountpoint, data_dir, early, gate } = options;
     let data_dir = data_dir.canonicalize().map_err(|error| MountError::DataDir(data_dir, error))?;
     let fs = FileSystem::new(site.clone());
-    fs.0.links.lock().mountpoint = std::path::absolute(&mountpoint).ok();
     *fs.0.dead_files.lock() = early.as_ref().and_then(|early| early.dead_files.lock().take());
     if early.is_some() {
         fs.0.inquiries_go_to.get_or_init(|| gate.clone());

@@ -17,6 +17,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::callers::inquiry::Inquiry;
 use crate::callers::process::Process;
+use crate::editors::Address;
 use crate::in_use::watch::document;
 use crate::open::closing::DESCRIPTORS_KNOWN_WITHIN;
 use crate::{Access, Caller, Errno, FileSystem, Result};
@@ -133,7 +134,7 @@ impl FileSystem {
     ) -> Option<Notice> {
         let in_use = self.in_use();
         let (_, notice) = in_use.elsewhere_of(document).next().filter(|_| is_guarded(rows, file))?;
-        let name = self.address_in(rows, caller, &self.reached_by(rows, file)?.0);
+        let name = Address::new(rows, &self.reached_by(rows, file)?.0);
         let has_read = self.0.editors.lock().has_used(process, name);
         let has_open =
             !self.0.handles.those(|it| it.file.ino == file && it.process == Some(process)).is_empty();

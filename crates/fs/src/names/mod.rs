@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use hawser_model::{Attrs, Body, Content, Kind, Name, Seen};
-use hawser_site::{Found, View};
+use hawser_site::Found;
 use hawser_tree::{At, Basis, Call, CallError, Ino, Item, RenameMode, is_lock_name};
 
 use crate::attributes::SET_GID;
@@ -131,7 +131,7 @@ impl FileSystem {
         let _creating = self.0.creating.read().await;
         let before = site.view().position();
         let at = self.at(caller, dir, name)?;
-        let name = self.address(caller, &at);
+        let name = self.address(&at);
         let item = self.make_item(caller, process, at, Body::File(Content::EMPTY), mode, true).await?;
         let way = Way::to_new(name, &item);
         let file = self.0.files.get_or_open(site, item, before);
@@ -229,7 +229,7 @@ impl FileSystem {
         site.admit_rewrite(caller.uid, attrs.xattr_bytes(), attrs.xattr_bytes())
             .await
             .map_err(Cause::errno)?;
-        let name = self.address(caller, &at);
+        let name = self.address(&at);
         let editor = Editor::new(process, caller.uid);
         let basis = self.0.editors.lock().basis(editor, name);
         // A link is not made from any file that its program has read.
@@ -263,7 +263,7 @@ impl FileSystem {
         }
         self.outwait_release_of(&at).await;
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
-        let remover = self.announce_removal(editor, &at, self.address(caller, &at)).await;
+        let remover = self.remover(editor, &at, self.address(&at)).await;
         let call = self.call_for(caller.into(), Call::Unlink(at.clone(), remover));
         self.removing(&at, call).await?.map(drop).map_err(Cause::errno)
     }
@@ -344,7 +344,7 @@ impl FileSystem {
         if mode == RenameMode::Replace {
             self.keep_commits(caller, &to).await;
         }
-        let (source_name, target_name) = (self.address(caller, &from), self.address(caller, &to));
+        let (source_name, target_name) = (self.address(&from), self.address(&to));
         let rules = self.0.site.view().tree().genesis().names;
         let respells = from.dir == to.dir && from.name != to.name && rules.same(&from.name, &to.name);
         let mode = if respells && mode == RenameMode::NoReplace { RenameMode::Replace } else { mode };
@@ -355,28 +355,21 @@ impl FileSystem {
         }
         let present = target.as_ref().map(|it| it.seen);
         let mover = Editor::new(self.0.threads.process_of(caller.thread), caller.uid).zip(source.as_ref());
-        let editor = mover.map(|(mover, file)| self.renaming_editor(mover, file.ino, target_name));
+        let editor = mover.map(|(mover, file)| self.0.editors.lock().saver(mover, file.ino, target_name));
         if let Some(editor) = editor {
             self.review_rereading(editor, target_name).await;
             self.announce_successor(editor, [&from, &to], source_name).await;
         }
-        let basis = match editor.zip(source.as_ref()) {
-            Some((editor, file)) if self.0.editors.lock().basis(Some(editor), target_name).is_some() => {
-                let is_backup = hawser_rules::is_backup_of(&from.name, &to.name);
-                self.0.editors.lock().basis_of_move(editor, file, target_name, present, is_backup)
-            }
-            _ => self.basis_of_distant_maker(caller.uid, [&from, &to], target_name).await,
-        };
-        if basis.is_none() && source.as_ref().is_some_and(|it| it.body == Body::File(Content::EMPTY)) {
-            self.announce_removal(editor, &to, target_name).await;
-        }
-        let remover = self.announce_removal(editor, &from, source_name).await;
+        let basis = editor.zip(source.as_ref()).and_then(|(editor, file)| {
+            let is_backup = hawser_rules::is_backup_of(&from.name, &to.name);
+            self.0.editors.lock().basis_of_move(editor, file, target_name, present, is_backup)
+        });
+        let remover = self.remover(editor, &from, source_name).await;
         self.save_before_moving(&from, to.dir).await?;
         if mode == RenameMode::Exchange {
             self.save_before_moving(&to, from.dir).await?;
         }
         let just_closed = self.has_just_closed(caller, &from);
-        let replacers = editor.map(|editor| self.replacers(editor, target_name, present)).unwrap_or_default();
         let (source, vacated) = (self.item_at(&from), from.clone());
         let call = Call::Rename { from, to: to.clone(), mode, basis, remover, just_closed };
         let moved = self
@@ -400,7 +393,7 @@ impl FileSystem {
         if let Some(client) = self.0.threads.process_of(caller.thread).filter(|it| it.is_samba()) {
             self.0.documents.lock().renamed(client, &files[0]);
         }
-        replacers.into_iter().chain([editor]).for_each(|it| self.0.editors.lock().renamed(it, &files));
+        self.0.editors.lock().renamed(editor, &files);
         Ok(())
     }
 
@@ -435,11 +428,7 @@ impl FileSystem {
         Ok(At { dir, name: Name::new(self.name_from(caller, name)).map_err(Cause::errno)? })
     }
 
-    fn address(&self, caller: Caller, at: &At) -> Address {
-        self.address_in(&self.0.site.view(), caller, at)
-    }
-
-    pub(crate) fn address_in(&self, rows: &View, caller: Caller, at: &At) -> Address {
-        Address::new(rows, at, |real| self.0.links.lock().way_to(caller.thread, real))
+    fn address(&self, at: &At) -> Address {
+        Address::new(&self.0.site.view(), at)
     }
 }

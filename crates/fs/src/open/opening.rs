@@ -104,7 +104,7 @@ impl FileSystem {
             if by_conflict_name && access.read {
                 self.0.append_runs.lock().end_beside(&state.item);
             }
-            let name = self.address_in(&rows, caller, &at);
+            let name = Address::new(&rows, &at);
             let editor = Editor::new(process, caller.uid);
             if let Some(editor) = editor.filter(|_| !access.write) {
                 self.review_rereading(editor, name).await;

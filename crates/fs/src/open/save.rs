@@ -332,11 +332,6 @@ impl FileSystem {
         };
         let writers = || unsaved.writers.keys().filter_map(|writer| self.0.handles.get(*writer).ok());
         let blind = writers().find(|handle| handle.is_blind.load(Ordering::Relaxed));
-        let emptier = blind.as_ref().filter(|_| content.size == 0).and_then(|it| it.editor());
-        if let Some(at) = emptier.and_then(|_| self.0.site.view().tree().locate(ino)) {
-            let name = Address::new(&self.0.site.view(), &at, |_| None);
-            self.announce_removal(emptier, &at, name).await;
-        }
         let outlives_removal = file.outlives_removal(&self.0.site, state);
         let save = Save {
             ino,
@@ -470,7 +465,7 @@ impl FileSystem {
         let at =
             if by_real_name { view.locate_original(state.item.ino) } else { view.locate(state.item.ino) };
         if let Some(at) = at {
-            let name = Address::new(&rows, &at, |_| None);
+            let name = Address::new(&rows, &at);
             let editors = Vec::from_iter(writers.into_values().flatten());
             editors.iter().for_each(|editor| self.0.editors.lock().saw(Some(*editor), name, seen, Tie::Used));
             state.held_save = (occasion != Occasion::Sync).then_some(HeldSave { editors, name, seen, body });

@@ -11,6 +11,7 @@ use hawser_tree::{At, Ino, Item};
 
 use crate::callers::inquiry::Inquiry;
 use crate::callers::process::Process;
+use crate::editors::Address;
 use crate::fuse::node_ids::ino;
 use crate::{Caller, Errno, FileSystem, Result};
 
@@ -21,7 +22,7 @@ impl FileSystem {
         let open = self.open_in(client).await.unwrap_or_default();
         let rows = self.0.site.fresh().await;
         let Ok(present) = rows.lookup(at.dir, &at.name) else { return false };
-        let name = self.address_in(&rows, caller, at);
+        let name = Address::new(&rows, at);
         let mut files = self.0.documents.lock().other_versions((client, name), present.ino);
         // The handle for a link is on the link's target.
         if present.body.kind() != Kind::Symlink {

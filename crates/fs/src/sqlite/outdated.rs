@@ -36,7 +36,7 @@ impl FileSystem {
 
     fn companion_at(&self, at: &At) -> Option<(Companion, Address)> {
         let (kind, name) = Companion::of(&at.name)?;
-        Some((kind, Address::new(&self.0.site.view(), &At { dir: at.dir, name }, |_| None)))
+        Some((kind, Address::new(&self.0.site.view(), &At { dir: at.dir, name })))
     }
 
     /// If `index` was reached by an index's name, the version that its process has locked and that has lost the database's.
@@ -50,7 +50,7 @@ impl FileSystem {
     /// The name that it was opened by, if it no longer has that.
     fn lost_name(&self, database: &Handle) -> Option<Address> {
         let (rows, ino) = (self.0.site.view(), database.file.ino);
-        let address = |at: At| Address::new(&rows, &at, |_| None);
+        let address = |at: At| Address::new(&rows, &at);
         let opened = database.name().or_else(|| Some(address(self.reached_by(&rows, ino)?.0)))?;
         (!is_among(opened, rows.tree().locate(ino).map(address).as_slice())).then_some(opened)
     }

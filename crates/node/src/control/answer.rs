@@ -48,7 +48,14 @@ pub(super) async fn answer(
             }
         }
         Request::Conflicts(under) => serving()?.conflicts(caller, &under).await.map(Response::Conflicts),
-        Request::Unread(under) => serving()?.unread(caller, &under).await.map(Response::Unread),
+        Request::Unread(under) => serving()?.unread(caller, &under, false).await.map(Response::Unread),
+        Request::AllUnread(under) => serving()?.unread(caller, &under, true).await.map(Response::Unread),
+        Request::UnreadFolders(under) => {
+            serving()?.unread_folders(caller, &under).await.map(Response::UnreadFolders)
+        }
+        Request::SettleUnread(under, how) => {
+            serving()?.settle_unread(caller, &under, &how, progress).await.map(Response::Resolved)
+        }
         Request::Wait { sites, goal } => {
             while serving().is_err() {
                 tokio::time::sleep(Duration::from_millis(50)).await;

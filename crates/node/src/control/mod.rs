@@ -138,7 +138,7 @@ pub enum Request {
     TakeBucket,
     /// For administrators: lets this site's full disks give up the history so far, of one user or of all.
     ReleaseHistory(Option<u32>),
-    /// What was replaced or removed unread, at or under a path. Answered with [`Response::Unread`].
+    /// What was replaced or removed unread at this site, at or under a path. Answered with [`Response::Unread`].
     Unread(Vec<Name>),
     /// For administrators: promises that no disk of this site is put back unannounced, takes that back, or only asks.
     /// Answered with [`Response::TrustDisks`].
@@ -165,6 +165,12 @@ pub enum Request {
     EndNotices(Vec<Name>),
     /// For administrators: sets which extensions are guarded beneath a directory. `*` stands for all.
     Guard(Vec<Name>, Vec<String>),
+    /// The lasting records at or under a path. Answered with [`Response::UnreadFolders`].
+    UnreadFolders(Vec<Name>),
+    /// Settles the records at or under a path. Answered with any number of [`Response::Waiting`], then [`Response::Resolved`].
+    SettleUnread(Vec<Name>, Resolution),
+    /// Like [`Self::Unread`], with the lasting records that other sites have left.
+    AllUnread(Vec<Name>),
 }
 
 /// What a node answers.
@@ -240,6 +246,8 @@ pub enum Response {
         /// The archive lacks it.
         is_left_out: bool,
     },
+    /// Lasting records of unread work, by folder.
+    UnreadFolders(Vec<crate::UnreadFolder>),
 }
 
 fn frame(message: &impl Serialize) -> Vec<u8> {

@@ -59,6 +59,8 @@ pub enum Restore {
         /// Instead, all beneath a directory that was deleted within this time.
         since: Option<Duration>,
     },
+    /// One version, as a new file of this name in the same directory.
+    Beside(String, Name),
 }
 
 /// One restore under way.
@@ -128,7 +130,7 @@ impl Restorer<'_> {
         })?;
         let spot = &trail[path.len()];
         let (file, had, parent) = match (what, &spot.shown, holder(&spot.deleted)) {
-            (Restore::Version(id), shown, _) => {
+            (Restore::Version(id) | Restore::Beside(id, _), shown, _) => {
                 let past = self.read(|view| spot.version(self.caller, view, id))?;
                 let deleted = self.read(|view| spot.deleted_with(self.caller, view, &past));
                 let parent = match deleted {
@@ -137,10 +139,17 @@ impl Restorer<'_> {
                 };
                 // It stays out of a directory that merely has the name of the one that it was deleted from.
                 let parent = parent.filter(|it| shown.is_none() || it.path != path[..path.len() - 1]);
-                let Some(parent) = parent else {
-                    return self.replace(spot, past).await;
+                let (name, above) = path.split_last().expect("the root has no versions");
+                let (parent, name) = match (what, parent) {
+                    (Restore::Beside(_, name), None) => {
+                        let dir = trail[above.len()].shown_dir().ok_or("it has just changed")?.clone();
+                        (Target { dir, path: above.to_vec(), predecessors: Vec::new() }, name.clone())
+                    }
+                    (Restore::Beside(_, name), Some(parent)) => (parent, name.clone()),
+                    (_, Some(parent)) => (parent, name.clone()),
+                    (_, None) => return self.replace(spot, past).await,
                 };
-                let (PastVersion { version, attrs, .. }, name) = (past, path[path.len() - 1].clone());
+                let PastVersion { version, attrs, .. } = past;
                 let had = attrs.clone();
                 let attrs = self.read(|view| view.attrs_for_restore(&version, attrs, parent.dir.seen.object));
                 let last =

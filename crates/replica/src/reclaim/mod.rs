@@ -187,6 +187,8 @@ impl Log<'_> {
             Action::Absorb => self.view.object(op.seen.object).is_some_and(|object| {
                 object.branches.iter().any(|it| it.head.id == op.seen.version && it.removal().is_some())
             }),
+            // Its record has kept it beyond its time.
+            Action::Reviewed => self.view.unread_record(op.seen).is_some_and(|it| it.is_overdue),
             _ => false,
         };
         let mut outlived = Vec::new();

@@ -8,7 +8,7 @@
 //! | saves over a file | the file is saved again, so the entry forks it | |
 //! | claims the file's name for its save | the file is saved again, and claims it too | |
 //! | deletes a file | the file is kept, so the delete gives way | |
-//! | removes a directory, moves something or sets attributes | | that is undone |
+//! | removes a directory, moves something, sets attributes or closes a record of unread work | | that is undone |
 //!
 //! Only what keeps people out is left standing: a narrower mode, or a move into a closed directory. Honest people may have
 //! saved private work behind that, which the primary has yet to hear of.
@@ -90,6 +90,9 @@ impl Shield {
                 .extend(ward.way_back(&forecast).into_iter().map(|action| Op { seen: ward.head(), action }));
             after = after.max(ward.branch.head.lamport).max(ward.branch.arrival.lamport);
         }
+        let is_open = |seen: &Seen| tree.view().unread_record(*seen).is_some_and(|it| it.is_open);
+        let closed = named(|it| *it == Action::Reviewed).into_iter().filter(is_open);
+        way_back.extend(closed.map(|seen| Op { seen, action: Action::Unread }));
         Ok(Self { way_back, after: after.max(entry.lamport) })
     }
 

@@ -8,13 +8,16 @@
 //! - when a program that knew another version deletes it, taking it for its own backup;
 //! - otherwise when a program that has not read it replaces or deletes it, and that place has, or soon gets, another file.
 //!
+//! One that is destroyed has [a lasting record](super::unread) until then, and keeps that if it gets no copy.
+//!
 //! A call only takes notes. The copy is made by [a command of its own](Tree::copy_strays), so that `rm -r` can finish first.
 //! That also brings back a conflict copy which has given way to [an empty file](Stray::Emptied).
 
-use hawser_model::{Action, Body, Content, ObjectId, Op, Place, Seen, Time};
+use hawser_model::{Action, Body, Content, Level, ObjectId, Op, Place, Seen, Time};
 use hawser_rules::ends_like_a_backup;
 use serde::{Deserialize, Serialize};
 
+use super::unread::Gone;
 use super::{Journal, Unseen};
 use crate::shown::face::Face;
 use crate::shown::record::Record;
@@ -54,7 +57,12 @@ impl View<'_> {
     pub fn strays(&self, now: Time) -> Vec<ObjectId> {
         let is_due = |id: &ObjectId| !self.due_copies(*id).is_empty() || self.has_expired(*id, now);
         let is_settled = |id: &ObjectId| !self.may_be_amid_deletes(*id, now);
-        self.records_with_strays().into_iter().filter(is_due).filter(is_settled).collect()
+        self.records_with_strays()
+            .into_iter()
+            .filter(is_due)
+            .filter(is_settled)
+            .chain(self.removed_unseen())
+            .collect()
     }
 
     fn records_with_strays(&self) -> Vec<ObjectId> {
@@ -80,6 +88,13 @@ impl View<'_> {
                         || *was_in_use && self.file_at(&unseen.face.place).is_some()) =>
             {
                 vec![(*unseen, from.clone())]
+            }
+            // It has no lasting record, and its directory may have been one document that has been replaced.
+            (Some(Stray::Destroyed { from, .. }), Some(unseen))
+                if unseen.face.place == *from && self.level() < Level::LASTING_RECORDS =>
+            {
+                let above = self.nearest_shown(from.clone()).and_then(|at| self.directory(at.dir).ok());
+                Vec::from_iter(above.map(|dir| (*unseen, Place { parent: dir.members[0], ..from.clone() })))
             }
             (Some(Stray::Emptied(ino)), Some(unseen)) => {
                 let place = unseen.face.place.clone();
@@ -121,7 +136,7 @@ impl View<'_> {
     }
 
     /// The strays among `files`, each with its place and whether that is in use.
-    pub(super) fn strays_among(&self, files: Vec<Face>) -> Vec<(Unseen, Place, bool)> {
+    pub(super) fn strays_among(&self, files: &[Gone]) -> Vec<(Unseen, Place, bool)> {
         let stray = |face: Face| {
             let from = self.strayed_from(&face)?;
             // A conflict copy is in plain sight, and whoever deletes it means to.
@@ -129,7 +144,7 @@ impl View<'_> {
             let is_in_use = self.is_taken(&from) || self.awaits_refill(&from);
             Some((self.unseen(Face { attrs: file.attrs(), ..face }), from, is_in_use))
         };
-        files.into_iter().filter_map(stray).collect()
+        files.iter().map(|it| it.face.clone()).filter_map(stray).collect()
     }
 
     /// What the caller has read under the name that it is about to give to a file of its own making. Ask before the call is made.
@@ -166,26 +181,40 @@ impl View<'_> {
 impl Tree<'_> {
     /// Holds on to the [strays](View::strays_among) that `call` has destroyed. An editor's cannot wait for a file to come to their place,
     /// since the save that emptied that may have broken off.
-    pub(super) fn keep_strays(&mut self, call: &Call, mut strays: Vec<(Unseen, Place, bool)>) {
-        for (Unseen { face, .. }, from, _) in &mut strays {
-            let stray = self.view().record(face.seen.object).stray;
-            let is_editors = matches!(stray.as_deref(), Some(Stray::MadeWay(_)))
-                || matches!(call, Call::Unlink(_, Some(_)));
-            if is_editors && !ends_like_a_backup(&from.name) {
+    pub(super) fn keep_strays(
+        &mut self,
+        (uid, call): (u32, &Call),
+        strays: Vec<(Unseen, Place, bool)>,
+        journal: &mut dyn Journal,
+    ) {
+        for (mut unseen, from, was_in_use) in strays {
+            let (view, face) = (self.view(), &mut unseen.face);
+            let has_made_way =
+                matches!(view.record(face.seen.object).stray.as_deref(), Some(Stray::MadeWay(_)));
+            let (is_stale_delete, holder) = (matches!(call, Call::Unlink(_, Some(_))), view.file_at(&from));
+            // Somebody may also have put it back themselves.
+            if holder.as_ref().is_some_and(|file| file.leader().body == face.body) {
+                continue;
+            }
+            let is_editors = (has_made_way || is_stale_delete) && !ends_like_a_backup(&from.name);
+            if is_editors {
                 (face.place, face.arrival.by) = (from.clone(), face.author);
             }
-        }
-        self.hold_strays(strays);
-    }
-
-    /// Holds on to destroyed versions, until each can be copied to its place.
-    pub(super) fn hold_strays(&mut self, strays: Vec<(Unseen, Place, bool)>) {
-        for (unseen, from, was_in_use) in strays {
-            // Somebody may also have put it back themselves.
-            if self.view().file_at(&from).is_none_or(|file| file.leader().body != unseen.face.body) {
-                self.keep_unseen(unseen, Some(Stray::Destroyed { from, was_in_use, at: self.now }));
+            // An editor that clears up after its save is no `rm -r`. In one entry with its delete, the copy never leaves its author's sight.
+            let mover = view.branch_of(face.seen).and_then(|it| it.mover());
+            let has_moved_it = mover.is_none_or(|by| (by.site, by.uid) == (view.site(), uid));
+            if is_editors && has_moved_it && is_stale_delete && holder.is_some() {
+                self.add_copy(uid, unseen, &from, journal);
+            } else {
+                self.keep_unseen(unseen, Stray::Destroyed { from, was_in_use, at: self.now });
             }
         }
+    }
+
+    /// Has a version that has left its place get a copy there, as soon as the site has stopped deleting.
+    pub(super) fn hold_for_copy(&mut self, unseen: Unseen) {
+        let from = unseen.face.place.clone();
+        self.keep_unseen(unseen, Stray::Destroyed { from, was_in_use: true, at: self.now });
     }
 
     /// Notes that the file `ino` is meant to succeed `version`, in case that has been moved away.
@@ -213,6 +242,7 @@ impl Tree<'_> {
 
     /// Makes the copies that one of [`View::strays`] is waiting for, or gives it up.
     pub fn copy_strays(&mut self, id: ObjectId, journal: &mut dyn Journal) {
+        self.take_over_removals();
         let (copies, has_expired) = (self.view().due_copies(id), self.view().has_expired(id, self.now));
         let is_destroyed = self.view().record(id).unseen.is_some();
         if is_destroyed && (has_expired || !copies.is_empty()) {

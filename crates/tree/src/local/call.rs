@@ -132,10 +132,17 @@ impl From<Seen> for Basis {
 pub struct Remover {
     /// The version that it last read or saved there. If that is the one which it takes, this is proof of the reading.
     pub read: Seen,
-    /// Its node.
+    /// No longer heeded.
     pub node: NodeId,
-    /// Its id, and when it started. `None` if it acts for a program elsewhere, which may outlive it.
+    /// Likewise.
     pub process: Option<(u32, u64)>,
+}
+
+impl Remover {
+    /// One that last `read` this version.
+    pub fn new(read: Seen) -> Self {
+        Self { read, node: NO_NODE, process: None }
+    }
 }
 
 /// The arguments of [`Call::Save`].

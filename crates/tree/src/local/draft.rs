@@ -491,9 +491,9 @@ impl Tree<'_> {
     /// Shows the log alone. This loses saves, so it is only for a copy of the rows that is to be another site's.
     pub fn forget_drafts(&mut self) {
         self.header.last_change = None;
-        self.let_go_of_unseen(&self.view().removals());
+        self.take_over_removals();
         self.forget_strays();
-        Vec::from_iter(self.view().unread()).iter().for_each(|record| self.forget_unread(record.version));
+        self.forget_passing_records();
         self.forget_repeats(|_| true);
         for (id, _) in self.view().all_drafts() {
             for object in self.take_draft(id).objects {

@@ -8,6 +8,7 @@ pub(crate) mod call;
 mod claim;
 mod confine;
 mod defer;
+mod departures;
 mod doubt;
 mod draft;
 mod edit;
@@ -18,10 +19,10 @@ mod life;
 mod namespace;
 mod overtaken;
 mod own_side;
-mod packages;
 mod plan;
 pub(crate) mod rearrange;
 pub(crate) mod regrant;
+mod removals;
 mod repeat;
 mod replace;
 pub(crate) mod rescue;
@@ -44,14 +45,16 @@ pub use doubt::{DraftInDoubt, Hindsight};
 pub(crate) use draft::{Draft, REFILL_MS};
 pub use import::{Imported, Protection, Shipment, placeholder};
 pub use plan::Plan;
+pub use removals::{Removal, Witness};
 pub use seal::MAX_BACKDATING_S;
 pub use stall::{LEAST_REFILL_MS, Stopwatch};
 pub use unread::Unread;
+pub(crate) use unread::lasting_key;
 pub(crate) use unseen::Unseen;
-pub use unseen::{Removal, Witness};
 
 use crate::{Basis, Call, CallError, Ino, Item, NO_NODE, Save, Tree};
 use edit::{Edit, Source};
+use unread::Agent;
 
 /// Where sealed drafts go.
 pub trait Journal {
@@ -80,14 +83,14 @@ impl Tree<'_> {
         call: &Call,
         journal: &mut dyn Journal,
     ) -> Result<Option<Item>, CallError> {
-        self.make_call(uid, call, LaterSaves::Dropped, journal)
+        self.make_call(uid, call, (Agent::Program, LaterSaves::Dropped), journal)
     }
 
     fn make_call(
         &mut self,
         uid: u32,
         call: &Call,
-        later_saves: LaterSaves,
+        (agent, later_saves): (Agent, LaterSaves),
         journal: &mut dyn Journal,
     ) -> Result<Option<Item>, CallError> {
         if let Call::Release { ino, node: NO_NODE } = call {
@@ -103,9 +106,8 @@ impl Tree<'_> {
         self.guard_targets(uid, call, journal);
         self.keep_directories(uid, call, journal);
         self.name_heirs(uid, call, journal);
-        self.hold_unseen(uid, call);
+        let ends = self.ends_of(uid, call);
         let replaces = self.view().replaced_by(uid, call);
-        let moved_directory = self.note_moved_directories(uid, call);
         let last_save =
             self.view().file_ended_by(call).and_then(|file| self.view().unlogged_save(&file, uid));
         let mut edit = Edit::new(self, uid);
@@ -114,14 +116,13 @@ impl Tree<'_> {
         if later_saves == LaterSaves::Dropped {
             edit.mark_unlinked();
         }
-        let unread = edit.record_unread(call);
-        let (strays, displaced) =
-            (edit.tree.view().strays_among(unread), std::mem::take(&mut edit.displaced));
+        let gone = edit.record_unread(call, agent, &Vec::from_iter(ends.iter().filter_map(|it| it.missed())));
+        let (strays, displaced) = (edit.tree.view().strays_among(&gone), std::mem::take(&mut edit.displaced));
         edit.finish(journal);
-        self.keep_strays(call, strays);
+        self.keep_strays((uid, call), strays, journal);
         replaces.zip(ino).into_iter().for_each(|(read, ino)| self.note_made_way(read, ino));
-        ino.into_iter().for_each(|ino| self.copy_unseen(uid, call, ino, &displaced, journal));
-        self.copy_unseen_elsewhere(uid, call, moved_directory, journal);
+        ends.into_iter()
+            .for_each(|end| self.settle_end((uid, call, agent), end, (&gone, &displaced), journal));
         // Sealing may have let another site's delete through, which leaves nothing to return, or an equal
         // file with an older number. The caller needs its own, which alone is sure to end its hold.
         Ok(ino.and_then(|ino| Some(Item { ino, ..self.view().stat(ino).ok()? })))

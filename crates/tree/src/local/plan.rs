@@ -1,9 +1,10 @@
 //! Several calls as one step, for changes that a person decides on after looking.
 
-use hawser_model::{Added, AttrChange};
+use hawser_model::{Added, AttrChange, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::namespace::require;
+use super::unread::Agent;
 use super::{Imported, Journal, LaterSaves};
 use crate::storage::{Key, Table, load};
 use crate::{At, Call, CallError, Ino, Item, Tree, View};
@@ -27,6 +28,9 @@ pub struct Plan {
     /// The id of a [tally](View::tally), and the count that it is to be raised to.
     #[serde(with = "Added::<8261>")]
     pub tally: Option<(u64, u64)>,
+    /// The versions whose [records](crate::Unread) are to be closed. It needs [`hawser_model::Level::LASTING_RECORDS`].
+    #[serde(with = "Added::<6402>")]
+    pub reviewed: Vec<Seen>,
 }
 
 fn key_of_tally(id: u64) -> Key {
@@ -68,20 +72,22 @@ impl Tree<'_> {
                 _ => true,
             };
             require(still_meant, CallError::Changed)?;
-            self.make_call(uid, call, later_saves, journal)?;
+            self.make_call(uid, call, (Agent::Command, later_saves), journal)?;
             // What waits for a lock must not come through between two calls either.
             self.touched.files = self.freeze_changed_files();
         }
         for (dir, thing) in &plan.goods {
             let Imported { name, body, mtime, attrs } = thing.clone();
             let create = Call::Create { at: At { dir: *dir, name }, body, attrs, held_by: None, basis: None };
-            if let Some(Item { ino, .. }) =
-                self.call(uid, &create, journal)?.filter(|it| !it.body.is_directory())
+            if let Some(Item { ino, .. }) = self
+                .make_call(uid, &create, (Agent::Command, LaterSaves::Dropped), journal)?
+                .filter(|it| !it.body.is_directory())
             {
                 let changes = vec![AttrChange::Mtime(mtime)];
                 self.call(uid, &Call::SetAttrs { ino, changes, atime: None }, journal)?;
             }
         }
+        self.close_records(uid, &plan.reviewed, journal);
         if let Some(earlier) = earlier {
             let mut begun = self.view().sealable_drafts();
             begun.retain(|id| earlier.iter().all(|(other, _)| other != id));

@@ -161,7 +161,11 @@ impl Edit<'_, '_> {
         let is_sealed = file
             .iter()
             .all(|(slot, face)| self.slot(*slot).shown_before().map(|before| before.seen) == Some(face.seen));
-        let file = &Vec::from_iter(file.iter().map(|(_, face)| face.clone()));
+        self.is_new_to(&Vec::from_iter(file.iter().map(|(_, face)| face.clone())), is_sealed, inode, basis)
+    }
+
+    /// Likewise, for faces that need not be in this edit. Unless the file `is_sealed`, only another site's work counts.
+    pub fn is_new_to(&self, file: &[Face], is_sealed: bool, inode: Option<&Inode>, basis: Seen) -> bool {
         let (site, view) = (self.by.site, self.tree.view());
         if file.iter().any(|face| view.was_undone(self.by.uid, basis, face.seen)) {
             return false;
@@ -283,7 +287,7 @@ impl Edit<'_, '_> {
         if let Some(own) = basis.and_then(|basis| self.own_copy(dir, &name, basis)) {
             let copy = Face { place: self.face(unseen[0]).place.clone(), ..self.face(own[0]).clone() };
             if inode.body == Body::File(Content::EMPTY) && copy.body != inode.body {
-                self.tree.keep_unseen(self.tree.view().unseen(copy), Some(Stray::Emptied(inode.ino)));
+                self.tree.keep_unseen(self.tree.view().unseen(copy), Stray::Emptied(inode.ino));
             }
             return self.take_name(dir, unseen, &own, &inode);
         }

@@ -1,43 +1,120 @@
-//! The rule for unread work: whoever replaces or removes another site's version without proof of having read it
-//! leaves a copy or a record.
+//! The rule for unread work: **whoever replaces or removes another site's version without proof of having read it leaves a copy or a record.**
 //!
-//! Say that a vessel's `hull.dwg` has arrived, and `cp` overwrites it. That process has read nothing there, so the site records
-//! the vessel's version. `hawser unread` lists it for as long as the history has it.
+//! The rule compares what is shown before and after a call, and so holds whatever the call did in between. A program that is known
+//! to work from an earlier version leaves a copy ([`stale`](super::stale), [`unseen`](super::unseen)). Any other leaves a record:
 //!
-//! The rule compares what is shown before and after a call, and so holds whatever the call did in between. The guesses about
-//! editors ([`stale`](super::stale), [`unseen`](super::unseen), [`astray`](super::astray)) only add copies. None removes a record.
+//! - a *lasting* one if it puts other bytes there, or if what it deletes was concurrent with something. That is [replicated](UnreadRecord),
+//!   and keeps the version and its bytes until somebody closes it. So it is when `cp` overwrites a vessel's `hull.dwg`;
+//! - a *passing* one for a plain delete, which must free its room. That stays at this site, and ends with the history.
 
-use hawser_model::{Body, Content, ObjectId, Seen};
-use hawser_rules::{Stamp, is_backup_of};
+use hawser_model::{Action, Body, Content, Level, ObjectId, Op, Seen};
+use hawser_rules::{Branch, Stamp, UnreadRecord, is_backup_of};
 use serde::{Deserialize, Serialize};
 
+use super::Journal;
 use super::edit::Edit;
 use crate::shown::face::Face;
+use crate::shown::record::Record;
 use crate::storage::{Key, Table, decode_row};
-use crate::{Basis, Call, Manner, Tree, View};
+use crate::{At, Basis, Call, Companion, Manner, RenameMode, Tree, View, is_lock_name};
 
-/// This begins the rows of `Table::Meta` that hold the records, by version.
-const ROW: &[u8] = b"unread";
+/// This begins the rows of `Table::Meta` that hold the passing records, by version.
+const PASSING: &[u8] = b"unread";
+/// And this those that list the objects with open lasting ones.
+const LASTING: &[u8] = b"lasting";
 
-/// The record of a version that was replaced or removed unread. It stays at the site where that happened.
+/// Of one file. Programs at two sites may overwrite it in turns for ever, so one more closes the oldest.
+const MAX_OPEN: usize = 100;
+
+/// The record of a version that was replaced or removed unread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unread {
-    /// The other site's version.
+    /// The version.
     pub version: Seen,
     /// Who did that, and when.
     pub by: Stamp,
 }
 
+/// Whose doing a call is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Agent {
+    /// A program's, which may not know what it replaces.
+    Program,
+    /// A command's, such as `resolve` or `restore`, which was told which version is to go.
+    Command,
+}
+
+/// A file of which a call has left nothing under its name, and which its caller has not read.
+pub(super) struct Gone {
+    pub face: Face,
+    /// The version whose work would go unseen: the face's own, or another site's that it was made from.
+    pub work: Option<Seen>,
+}
+
+impl Record {
+    pub fn open_unread(&self) -> impl Iterator<Item = &UnreadRecord> {
+        self.object.iter().flat_map(|object| &object.branches).flat_map(Branch::open_unread)
+    }
+}
+
 impl View<'_> {
-    /// All of this site's records.
-    pub fn unread(&self) -> impl Iterator<Item = Unread> {
-        self.rows.scan(Table::Meta, ROW, ROW).map(|(_, row)| decode_row(Table::Meta, &row))
+    /// The fleet's lasting records that are open. A version that is shown has not gone, or has come back, and is left out.
+    pub fn lasting_unread(&self) -> impl Iterator<Item = Unread> {
+        self.rows.scan(Table::Meta, LASTING, LASTING).flat_map(|(key, _)| {
+            let object = Key::split_object(&key[LASTING.len()..]).0;
+            let record = self.record(object);
+            let (shown, open) = (record.faces(object), record.open_unread());
+            let gone = open.filter(|it| shown.iter().all(|face| face.seen.version != it.version));
+            Vec::from_iter(gone.map(|it| Unread { version: Seen { object, version: it.version }, by: it.by }))
+        })
+    }
+
+    /// This site's passing records, less those that have ended or have become lasting.
+    pub fn passing_unread(&self) -> impl Iterator<Item = Unread> {
+        let is_anothers = |record: UnreadRecord| record.is_open && record.by.site != self.site();
+        // Another version's record may keep a deleted file known beyond its time.
+        let is_over = |version: Seen| {
+            let branch = self.branch_of(version).filter(|it| it.head.id == version.version);
+            branch.and_then(|it| it.removal()).is_some_and(|removal| removal.forgotten)
+        };
+        self.passing_rows()
+            .filter(move |it| self.unread_record(it.version).is_none_or(is_anothers) && !is_over(it.version))
+    }
+
+    fn passing_rows(&self) -> impl Iterator<Item = Unread> {
+        self.rows.scan(Table::Meta, PASSING, PASSING).map(|(_, row)| decode_row(Table::Meta, &row))
+    }
+
+    /// Lock files, and what SQLite keeps beside a database, are replaced and removed unread as a matter of course.
+    pub(super) fn is_work(&self, at: &At) -> bool {
+        let database = Companion::of(&at.name).and_then(|(_, name)| self.file_named(&At { name, ..*at }));
+        !is_lock_name(&at.name) && database.is_none()
+    }
+
+    /// The lasting record of a version, open or closed.
+    pub fn unread_record(&self, version: Seen) -> Option<UnreadRecord> {
+        let record = self.decoded(version.object);
+        record.object.as_ref()?.branches.iter().find_map(|it| it.unread_record(version.version)).copied()
+    }
+
+    /// The operations that give `version` a lasting record, unless it has had one.
+    pub(super) fn opening_record(&self, version: Seen) -> Vec<Op> {
+        let is_due = self.level() >= Level::LASTING_RECORDS && self.unread_record(version).is_none();
+        let Some(branch) = self.branch_of(version).filter(|_| is_due) else { return Vec::new() };
+        let oldest = branch.open_unread().next().filter(|_| branch.open_unread().count() >= MAX_OPEN);
+        let closed = oldest.and_then(|it| self.closing_record(Seen { version: it.version, ..version }));
+        closed.into_iter().chain([Op { seen: version, action: Action::Unread }]).collect()
+    }
+
+    /// The operation that closes the lasting record of `version`, if that is open.
+    pub(super) fn closing_record(&self, version: Seen) -> Option<Op> {
+        self.unread_record(version)?.is_open.then_some(Op { seen: version, action: Action::Reviewed })
     }
 }
 
 impl Edit<'_, '_> {
-    /// Applies the rule to all that `call` has done in this edit, and returns the files that it has replaced or removed unread.
-    pub fn record_unread(&mut self, call: &Call) -> Vec<Face> {
+    /// Applies the rule to all that `call` has done in this edit. Its caller had an earlier version of the files in `missed`.
+    pub fn record_unread(&mut self, call: &Call, agent: Agent, missed: &[Seen]) -> Vec<Gone> {
         let proof = |basis: &Option<Basis>| basis.filter(|it| !it.may_be_outdated).map(|it| it.seen);
         let read = match call {
             Call::Create { basis, .. } => [proof(basis), None],
@@ -48,30 +125,92 @@ impl Edit<'_, '_> {
             Call::Rename { basis, remover, .. } => [proof(basis), remover.map(|it| it.read)],
             _ => return Vec::new(),
         };
-        let mut unread = Vec::new();
+        let (view, mut left, mut shown, mut ops) = (self.tree.view(), Vec::new(), Vec::new(), Vec::new());
         for (id, edited) in &self.records {
-            let record = self.tree.view().decoded(*id);
+            let record = view.decoded(*id);
             let (before, after) = (record.faces(*id), edited.faces(*id));
+            // Whoever has saved those very bytes under the name again has lost nothing.
+            for open in record.open_unread().filter(|it| it.content.is_some()) {
+                let is_again =
+                    |is: &Face| is.seen.version != open.version && is.body.bytes_apart() == open.content;
+                let is_back = after.iter().any(is_again) && !before.iter().any(is_again);
+                ops.extend(
+                    view.closing_record(Seen { object: *id, version: open.version }).filter(|_| is_back),
+                );
+            }
             let gone = before.into_iter().filter(|was| !after.iter().any(|is| goes_on_as(was, is)));
-            unread.extend(gone.map(|was| (was, record.adopted)));
+            left.extend(gone.filter(|was| !was.is_directory()).map(|was| (was, record.adopted)));
+            shown.extend(after);
         }
         // Equal files may show as one, and are read as one.
-        let known = unread.iter().filter(|(was, _)| read.contains(&Some(was.seen)));
+        let known = left.iter().filter(|(was, _)| read.contains(&Some(was.seen)));
         let known = Vec::from_iter(known.map(|(was, _)| was.body.clone()));
-        unread.retain(|(was, _)| !was.is_directory() && !known.contains(&was.body));
 
-        for (was, adopted) in unread.iter().filter(|(was, _)| was.body != Body::File(Content::EMPTY)) {
-            // This site's own version may have been made from another's, or have followed another's move to where nobody expects it.
-            let is_unexpected =
-                was.author.site != self.by.site || self.tree.view().strayed_from(was).is_some();
-            let version = is_unexpected.then_some(was.seen).or(adopted.map(|it| it.seen));
-            let is_due = |it: &Seen| !self.tree.is_recorded(*it) && self.tree.view().branch_of(*it).is_some();
-            if let Some(version) = version.filter(is_due) {
-                self.tree.txn.put(Table::Meta, key_of(version), &Unread { version, by: self.by });
+        let (mut unread, mut passing) = (Vec::new(), Vec::new());
+        for (was, adopted) in left {
+            let is_read = known.contains(&was.body);
+            let has_strayed = view.strayed_from(&was).is_some();
+            let is_deleted = matches!(call, Call::Unlink(..));
+            let is_replaced = self.is_replaced_by(call, &was, &shown);
+            // The name can pass from one side of a conflict to the other between a look and a delete.
+            let is_side = !is_read && is_deleted && view.thing(was.ino).is_ok_and(|it| it.is_copy());
+            // Nobody expects an edit where it has strayed to, so whatever reads and deletes it there, as `gzip` does, has not seen it.
+            let is_concurrent = is_side
+                || missed.contains(&was.seen)
+                || has_strayed && (is_deleted || is_replaced && !is_read);
+            let is_lasting = is_concurrent
+                || !is_read
+                    && is_replaced
+                    && view.locate(was.ino).is_none_or(|at| view.is_work(&at))
+                    && !rotates_backup(call);
+            let is_own_work = was.author.site != self.by.site || has_strayed || is_side;
+            let has_work = |it: &Seen| {
+                view.old_version(*it).is_none_or(|old| old.version.body != Body::File(Content::EMPTY))
+            };
+            let work = is_own_work.then_some(was.seen).or(adopted.map(|it| it.seen).filter(has_work));
+            let work =
+                work.or(is_concurrent.then_some(was.seen)).filter(|_| was.body != Body::File(Content::EMPTY));
+
+            if agent == Agent::Program && is_lasting {
+                ops.extend(work.into_iter().flat_map(|it| view.opening_record(it)));
+            } else if agent == Agent::Command || is_read {
+                ops.extend(view.closing_record(was.seen));
+            }
+            if !is_read {
+                let is_noted = ops.iter().any(|op| Some(op.seen) == work && op.action == Action::Unread);
+                passing.extend(work.filter(|it| !is_noted && view.branch_of(*it).is_some()));
+                unread.push(Gone { face: was, work });
             }
         }
-        unread.into_iter().map(|(was, _)| was).collect()
+        for version in passing {
+            if !self.tree.has_passing_record(version) {
+                self.tree.txn.put(Table::Meta, passing_key(version), &Unread { version, by: self.by });
+            }
+        }
+        self.first.extend(ops);
+        unread
     }
+
+    /// Whether `call` has put other bytes in the place of `was`. These faces are `shown` after it.
+    fn is_replaced_by(&self, call: &Call, was: &Face, shown: &[Face]) -> bool {
+        let is_at = |at: &At| {
+            self.tree.view().file_named(at).is_some_and(|it| it.faces.iter().any(|it| it.seen == was.seen))
+        };
+        match call {
+            // The temporary name, which has the old bytes now, is about to be removed.
+            Call::Rename { to, mode: RenameMode::Exchange, .. } => {
+                is_at(to) && !shown.iter().any(|it| it.body == was.body && it.place == was.place)
+            }
+            _ if shown.iter().any(|it| it.body == was.body) => false,
+            Call::Rename { to, .. } => is_at(to),
+            _ => matches!(call, Call::Save(_)),
+        }
+    }
+}
+
+/// Each backup replaces the last unread, whoever made that. It is as good as deleted.
+pub(super) fn rotates_backup(call: &Call) -> bool {
+    matches!(call, Call::Rename { from, to, .. } if is_backup_of(&from.name, &to.name))
 }
 
 /// A backup does not count: it becomes a file of this site's own, which the next save replaces.
@@ -81,28 +220,46 @@ fn goes_on_as(was: &Face, is: &Face) -> bool {
 }
 
 impl Tree<'_> {
-    /// Ends the record of a version that leaves the history.
+    /// Closes the records of `versions`, for the user `uid`.
+    pub(super) fn close_records(&mut self, uid: u32, versions: &[Seen], journal: &mut dyn Journal) {
+        let ops = Vec::from_iter(versions.iter().filter_map(|it| self.view().closing_record(*it)));
+        if !ops.is_empty() {
+            journal.append(self, uid, ops);
+        }
+        versions.iter().for_each(|version| self.forget_unread(*version));
+    }
+
+    /// Ends the passing record of a version that leaves the history.
     pub fn forget_unread(&mut self, version: Seen) {
-        if self.is_recorded(version) {
-            self.txn.delete(Table::Meta, key_of(version));
+        if self.has_passing_record(version) {
+            self.txn.delete(Table::Meta, passing_key(version));
         }
     }
 
-    /// Ends the records of the versions that an object's history no longer has, after that was replaced as a whole.
+    /// For a copy of the rows that is to be another site's.
+    pub(super) fn forget_passing_records(&mut self) {
+        Vec::from_iter(self.view().passing_rows()).iter().for_each(|it| self.forget_unread(it.version));
+    }
+
+    /// Ends the passing records of the versions that an object's history no longer has, after that was replaced as a whole.
     pub fn prune_unread(&mut self, object: ObjectId) {
-        let prefix = Key::new().bytes(ROW).version(object.0);
+        let prefix = Key::new().bytes(PASSING).version(object.0);
         let rows = self.rows().scan(Table::Meta, prefix.as_ref(), prefix.as_ref());
         let versions = rows.map(|(_, row)| decode_row::<Unread>(Table::Meta, &row).version);
         for version in Vec::from_iter(versions.filter(|it| self.view().branch_of(*it).is_none())) {
-            self.txn.delete(Table::Meta, key_of(version));
+            self.txn.delete(Table::Meta, passing_key(version));
         }
     }
 
-    fn is_recorded(&self, version: Seen) -> bool {
-        self.rows().get(Table::Meta, key_of(version).as_ref()).is_some()
+    fn has_passing_record(&self, version: Seen) -> bool {
+        self.rows().get(Table::Meta, passing_key(version).as_ref()).is_some()
     }
 }
 
-fn key_of(version: Seen) -> Key {
-    Key::new().bytes(ROW).version(version.object.0).version(version.version)
+fn passing_key(version: Seen) -> Key {
+    Key::new().bytes(PASSING).version(version.object.0).version(version.version)
+}
+
+pub(crate) fn lasting_key(object: ObjectId) -> Key {
+    Key::new().bytes(LASTING).version(object.0)
 }

@@ -10,7 +10,7 @@ use hawser_model::{Kind, Name, ObjectId, Place};
 use hawser_rules::Branch;
 use serde::{Deserialize, Serialize};
 
-use crate::local::{confined_key, stray_key};
+use crate::local::{confined_key, lasting_key, stray_key};
 use crate::shown::depth::parent_of;
 use crate::shown::face::Face;
 use crate::shown::newcomers::Newcomer;
@@ -103,6 +103,8 @@ impl Tree<'_> {
         let confined = |record: &Record| record.confined().next().is_some();
         self.flag(Table::Meta, &confined_key(id), confined(old), confined(&new));
         self.flag(Table::Meta, &stray_key(id), old.has_stray(), new.has_stray());
+        let has_unread = |record: &Record| record.open_unread().next().is_some();
+        self.flag(Table::Meta, &lasting_key(id), has_unread(old), has_unread(&new));
         let doubted = |record: &Record| record.is_doubted(&self.view());
         // The old record may have no row, if it is doubted only because this command has retired its author.
         let is_doubted = doubted(&new);

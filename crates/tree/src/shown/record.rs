@@ -37,11 +37,11 @@ pub(crate) struct Record {
     pub adopted: Option<Adopted>,
     /// What is shown while other sites' changes [wait for a lock](crate::shown::frozen), unless there is a draft.
     pub frozen: Option<Vec<Face>>,
-    /// A version that has been removed unseen, and may yet become a conflict copy. Such a record has no object.
+    /// A version that has left its place, and may yet become a conflict copy. Such a record has no object.
     pub unseen: Option<Box<Unseen>>,
     /// Why one of its versions may need a copy at a place that it has strayed from.
     pub stray: Option<Box<Stray>>,
-    /// For a directory, the last places that users of this site have moved it from.
+    /// No longer written.
     pub moved_from: Vec<(u32, Place)>,
     pub ctime: Time,
     pub atime: Option<Time>,

@@ -102,7 +102,7 @@ impl View<'_> {
     }
 
     /// `place`, or that of the outermost directory above it which has been removed.
-    fn nearest_shown(&self, mut place: Place) -> Option<At> {
+    pub(crate) fn nearest_shown(&self, mut place: Place) -> Option<At> {
         let mut ascent = Ascent::default();
         loop {
             if let Some(dir) = self.directory_of(place.parent) {

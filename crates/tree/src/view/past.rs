@@ -92,6 +92,13 @@ fn past(object: Option<&Object>, mut versions: Vec<OldVersion>) -> Vec<Past> {
         let line = branches.get(*branch);
         let deleted = line.and_then(|line| line.dismissed).filter(|it| it.depth >= version.depth);
         let is_head = line.is_some_and(|line| line.head.id == version.id);
+        // Its time is over, and only another version's record keeps its file known.
+        if is_head
+            && deleted.is_some_and(|it| it.forgotten)
+            && line.is_some_and(|it| it.unread_record(version.id).is_none())
+        {
+            return None;
+        }
         let end = saves.get(&(*branch, version.depth + 1)).copied();
         let end = end.or(deleted.map(|it| (it.by, it.lamport)));
         let (ended, ended_at) = end.or((!is_head).then_some((version.by, version.lamport)))?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Content, Lamport, Name, NodeId, ObjectId, Place, Seen, SiteId};
+use hawser_model::{Body, Content, Lamport, Name, NodeId, ObjectId, Place, Seen, SiteId};
 use hawser_rules::Position;
 
 use super::View;
@@ -45,7 +45,8 @@ pub enum Need {
     Fallback,
     /// It is deleted, and could be revived. [`crate::Tree::discard`] gives it up.
     Revivable,
-    /// It was [removed](crate::Removal) by a program that had not seen it, and may yet become a conflict copy.
+    /// It was replaced or removed unread, and has [a lasting record](crate::Unread) or may yet become a conflict copy.
+    /// A site that has it keeps it, but not every site has.
     Unseen,
 }
 
@@ -248,6 +249,7 @@ impl View<'_> {
         }
         needs.extend(record.frozen.iter().flatten().map(|face| (face.body.clone(), Need::Shown)));
         needs.extend(record.unseen.iter().map(|unseen| (unseen.face.body.clone(), Need::Unseen)));
+        needs.extend(record.open_unread().filter_map(|it| Some((Body::File(it.content?), Need::Unseen))));
         if let Some(object) = &record.object {
             needs.extend(record.landed_versions().map(|(here, _)| {
                 let need = if object.is_dismissed(here.position()) { Need::Revivable } else { Need::Shown };

@@ -100,6 +100,20 @@ pub fn misses_the_same(view: &View, expected: &BTreeMap<Seen, Option<SiteId>>) -
     Ok(())
 }
 
+/// A site has open just the lasting records that the reference has. It lists each, unless it shows the version, and has not forgotten that.
+pub fn has_the_same_unread(view: &View, tree: &Tree, expected: &BTreeMap<Seen, (SiteId, u32)>) -> Checked {
+    let listed = BTreeMap::from_iter(view.lasting_unread().map(|it| (it.version, (it.by.site, it.by.uid))));
+    let mut gone = expected.clone();
+    gone.retain(|seen, _| tree.nodes().all(|node| !node.members.contains(seen)));
+    ensure!(listed == gone, Promise::Unread, "the lasting records are {listed:?}, not {gone:?}");
+    for seen in expected.keys() {
+        let is_kept =
+            view.unread_record(*seen).is_some_and(|it| it.is_open) && view.branch_of(*seen).is_some();
+        ensure!(is_kept, Promise::Unread, "{seen:?} has been forgotten, or has lost its record");
+    }
+    Ok(())
+}
+
 /// What status and history look up agrees with the objects that it is derived from.
 pub fn indexes_agree(view: &View, tree: &Tree, archive: &Archive) -> Checked {
     // A site also fetches the primary's version under a newer one. That is not counted as incoming.

@@ -1,7 +1,7 @@
-//! Another site's version never goes unread without a trace, and its record ends with its history.
+//! Another site's version never goes unread without a trace, its record lasts if it was saved over, and no record outlasts its history.
 
 use hawser_model::{Body, Content, Seen};
-use hawser_tree::{Call, View};
+use hawser_tree::{Call, Companion, View, is_lock_name};
 
 use super::called::Called;
 use super::{Checked, Promise::Unread, ensure};
@@ -10,7 +10,8 @@ use crate::shown::Node;
 impl Called<'_> {
     /// Checks the records of the site's `view` after a call that succeeded.
     pub fn check_unread(&self, view: &View) -> Checked {
-        let records = Vec::from_iter(view.unread().map(|record| record.version));
+        let records =
+            Vec::from_iter(view.lasting_unread().chain(view.passing_unread()).map(|record| record.version));
         for version in &records {
             ensure!(view.branch_of(*version).is_some(), Unread, "{version:?} has a record, and no history");
         }
@@ -21,11 +22,21 @@ impl Called<'_> {
         // What other sites did behind a draft is not the call's doing.
         for old in self.before.nodes().filter(is_foreign_work).filter(|_| !self.unmasked) {
             let is_shown = self.after.nodes().any(|node| node.item.body == old.item.body);
-            let is_accounted_for = old
-                .members
-                .iter()
-                .any(|it| records.contains(it) || self.has_read(*it) || view.branch_of(*it).is_none());
+            let is_accounted_for = old.members.iter().any(|it| {
+                records.contains(it)
+                    || view.unread_record(*it).is_some()
+                    || self.has_read(*it)
+                    || view.branch_of(*it).is_none()
+            });
             ensure!(is_shown || is_accounted_for, Unread, "{:?} left no trace of {}", self.call, old.path);
+            let name = old.at.as_ref().map(|at| &at.name);
+            let is_saved_over = matches!(self.call, Call::Save(_))
+                && name.is_some_and(|name| !is_lock_name(name) && Companion::of(name).is_none());
+            let lasts = |it: &Seen| {
+                view.unread_record(*it).is_some() || self.has_read(*it) || view.branch_of(*it).is_none()
+            };
+            let is_safe = is_shown || !is_saved_over || old.members.iter().any(lasts);
+            ensure!(is_safe, Unread, "{:?} left no lasting record of {}", self.call, old.path);
         }
         Ok(())
     }

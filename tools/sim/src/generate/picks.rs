@@ -62,7 +62,9 @@ impl Generator {
             return None;
         }
         let view = world.view(site);
-        let path = self.pick(world.shown(site), |node| view.has_conflict(node.item.ino))?;
+        let Some(path) = self.pick(world.shown(site), |node| view.has_conflict(node.item.ino)) else {
+            return view.lasting_unread().next().map(|_| Act::DismissUnread);
+        };
         Some(Act::Resolve(path, self.rng.random_range(0..Resolution::ALL.len())))
     }
 

@@ -3,7 +3,7 @@
 use hawser_model::{Action, Attrs, Body, Name, ObjectId, Op, Place, Seen, Time};
 use hawser_tree::ConflictKind::Recovered;
 
-use super::{Deed, Reference, Rule};
+use super::{Deed, Reference, Rule, Unread};
 
 impl Reference {
     pub(super) fn begin_on_demand(&mut self, id: ObjectId, name: &str, attrs: Attrs, founded: Deed) {
@@ -29,15 +29,30 @@ impl Reference {
     pub(super) fn forget(&mut self, seen: Seen) -> Rule {
         let version = self.versions.get_mut(&seen.version).expect("it was made");
         let index = version.line;
-        if self.lines[index].head != seen.version {
-            version.forgotten = true;
-            return Rule::ForgetVersion;
+        let (is_head, had_record) = (self.lines[index].head == seen.version, version.unread.is_some());
+        if !is_head || version.dismissed_by.is_some() {
+            version.unread =
+                version.unread.filter(|it| it.is_open).map(|it| Unread { is_overdue: true, ..it });
         }
-        version.outlived = version.dismissed_by.is_some();
+        if is_head {
+            version.outlived = version.dismissed_by.is_some();
+        } else if version.unread.is_some() {
+            return Rule::ForgetMetRecord;
+        } else {
+            version.forgotten = true;
+            if !had_record {
+                return Rule::ForgetVersion;
+            }
+        }
         while let Some(last) = self.lines_of(seen.object).last() {
+            let of_file = self.versions.values().filter(|it| self.lines[it.line].object == seen.object);
+            let mut records = of_file.filter_map(|it| Some((it.unread?, it.line)));
+            let is_kept = records.any(|(record, line)| record.is_overdue || record.is_open && line == last);
             let head = self.versions.get_mut(&self.lines[last].head).expect("it was made");
             if !head.outlived {
                 return Rule::ForgetFork;
+            } else if is_kept {
+                return Rule::ForgetMetRecord;
             }
             head.forgotten = true;
         }

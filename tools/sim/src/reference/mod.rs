@@ -85,6 +85,16 @@ struct Version {
     outlived: bool,
     forgotten: bool,
     bytes: Bytes,
+    unread: Option<Unread>,
+}
+
+/// The lasting record of a version that was replaced or deleted unread.
+#[derive(Clone, Copy)]
+struct Unread {
+    by: Deed,
+    is_open: bool,
+    /// It has kept the version from being forgotten.
+    is_overdue: bool,
 }
 
 /// What the log says of a version's bytes.
@@ -195,6 +205,15 @@ impl Reference {
         self.lines.iter().filter_map(missing).collect()
     }
 
+    /// The versions whose lasting records are open, each with the site and the user who left that.
+    pub fn unread(&self) -> BTreeMap<Seen, (SiteId, u32)> {
+        let record = |(id, version): (&VersionId, &Version)| {
+            let by = version.unread.filter(|it| it.is_open)?.by;
+            Some((Seen { object: self.lines[version.line].object, version: *id }, (by.site, by.uid)))
+        };
+        self.versions.iter().filter_map(record).collect()
+    }
+
     /// Something that was there `before`, other than by `origin`'s doing, and has now gone or differs, other than by being more private.
     pub fn has_harmed(&self, before: &Self, origin: hawser_model::Origin) -> Option<Place> {
         let is_as_it_was = |was: &Line, is: &Line| {
@@ -281,6 +300,7 @@ impl Reference {
                 absorbed: false,
                 outlived: false,
                 forgotten: false,
+                unread: None,
                 bytes: if made.ashore || body.bytes_apart().is_none() {
                     Bytes::Stored
                 } else {

@@ -5,7 +5,7 @@ use hawser_model::{
 };
 use hawser_tree::ConflictKind::{self, *};
 
-use super::{Bytes, Deed, Reference};
+use super::{Bytes, Deed, Reference, Unread};
 
 macro_rules! rules {
     ($($rule:ident => $name:literal,)+) => {
@@ -65,6 +65,9 @@ rules! {
     Absent => "rule: a version is missing",
     Found => "rule: a missing version is stored after all",
     Close => "rule: a record is closed",
+    Unread => "rule: a version gets a lasting record",
+    Reviewed => "rule: a lasting record is closed",
+    ForgetMetRecord => "rule: a lasting record keeps a version from being forgotten",
     ForgetVersion => "rule: an old version is forgotten",
     ForgetFork => "rule: a deleted fork is forgotten, or waits to be",
     ForgetFile => "rule: a deleted file is forgotten",
@@ -120,10 +123,12 @@ impl Reference {
                 self.lines[index].pinned_from = line.pinned_from;
                 self.lines[index].journeys = line.journeys;
                 self.lines[index].assumed_owner = if is_known { line.assumed_owner } else { Some(deed.uid) };
+                // A forgotten version counts as its file's first, which a lasting record may have kept.
+                let first = Some(seen.object.0).filter(|first| !self.versions[first].forgotten);
                 self.add_version(
                     *version,
                     index,
-                    is_known.then_some(seen.version),
+                    is_known.then_some(seen.version).or(first),
                     (body, *mtime, attrs),
                     deed,
                 );
@@ -235,6 +240,17 @@ impl Reference {
             Action::Forget => self.forget(*seen),
             Action::Lack { .. } => Rule::Lack,
             Action::OnFork(_) => Rule::OnFork,
+            Action::Unread => {
+                let record = &mut self.versions.get_mut(&seen.version).expect("it was made").unread;
+                let first = Unread { by: deed, is_open: true, is_overdue: false };
+                *record = is_known.then(|| Unread { is_open: true, ..record.unwrap_or(first) });
+                Rule::Unread
+            }
+            Action::Reviewed => {
+                let record = &mut self.versions.get_mut(&seen.version).expect("it was made").unread;
+                record.iter_mut().for_each(|it| it.is_open = false);
+                Rule::Reviewed
+            }
             Action::Abandon => {
                 self.lines[index]
                     .note(LostSave, if is_known { self.versions[&seen.version].made } else { deed });

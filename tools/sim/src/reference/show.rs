@@ -106,6 +106,7 @@ impl Reference {
         let are_one = |ids: [VersionId; 2]| {
             let [a, b] = ids.map(|id| &self.versions[&id].attrs);
             looks(ids[0]) == looks(ids[1])
+                && self.line(ids[0]).place.parent != ObjectId::QUARANTINE
                 && (a.uid == b.uid || owning_adds_nothing(a) && owning_adds_nothing(b))
         };
         let mut things: Vec<Vec<VersionId>> = Vec::new();

@@ -47,6 +47,7 @@ impl World {
         let (reference, expected) = self.reference(&rows, &site.disk.held, &here);
         replica::equals_reference(&view, tree, &expected)?;
         replica::misses_the_same(&view, &reference.missing())?;
+        replica::has_the_same_unread(&view, tree, &reference.unread())?;
         self.digests.check(view.totals().digest, tree)?;
 
         if !drafts.is_empty() && !drafts.iter().any(|draft| draft.masking) {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use hawser_model::{Acl, AttrChange, Attrs, Body, Content, Kind, NodeId, Special, Time};
 use hawser_replica::{Command, Refusal, Reply, execute};
 use hawser_tree::{
-    Basis, Call, CallError, Conflict, Ino, Item, LastShown, Manner, NO_NODE, Remover, RenameMode, Resolution,
-    Save, View,
+    Basis, Call, CallError, Conflict, Ino, Item, LastShown, Manner, NO_NODE, Plan, Remover, RenameMode,
+    Resolution, Save, View,
 };
 
 use super::World;
@@ -39,8 +39,7 @@ impl World {
     pub(super) fn act(&mut self, site: SiteIndex, user: User, act: &Act) -> Checked {
         let tree = &self.sites[site].shown;
         let basis = |path: &Path| self.sites[site].processes.get(&user)?.loaded.get(path).copied();
-        let remover =
-            |path: &Path| Some(Remover { read: basis(path)?.seen, node: node_of(user), process: None });
+        let remover = |path: &Path| Some(Remover::new(basis(path)?.seen));
         let create = |path: &Path, body: Body, held_by| {
             let attrs = self.privacy.attrs_for_new(user, if body.is_directory() { 0o755 } else { 0o644 });
             Some(Call::Create { at: tree.resolve(path)?, body, attrs, held_by, basis: basis(path) })
@@ -78,6 +77,13 @@ impl World {
                 &[AttrChange::Xattr { name: name.clone().into(), value: value.clone().map(Into::into) }],
             ),
             Act::Resolve(path, how) => return self.resolve(site, user, path, &Resolution::ALL[*how]),
+            Act::DismissUnread => {
+                let reviewed = self.view(site).lasting_unread().map(|it| it.version).collect();
+                return self.order(
+                    site,
+                    Command::CarryOut { uid: user, plan: Plan { reviewed, ..Plan::default() } },
+                );
+            }
             Act::Load(path) => {
                 let loaded = tree.find(path).map(|node| (path.clone(), node.item.seen.into()));
                 self.process(site, user).loaded.extend(loaded);

@@ -242,5 +242,6 @@ fn a_copy_that_is_deleted_unread_leaves_only_a_record_although_its_original_has_
         story.settle().at(BERGEN, &[mv("f", "g")]).at(BERGEN, &[write("f", "3"), Act::Load(copy.into())]);
     let story = story.meet(BERGEN, SKARV).at(SKARV, &[write(copy, "4")]).meet(BERGEN, SKARV);
     let story = story.at(BERGEN, &[rm(copy)]).settle().ends_with(&["f=3", "g=2"], &[]);
-    assert_eq!(story.0.view(BERGEN).unread().count(), 1);
+    let view = story.0.view(BERGEN);
+    assert_eq!(view.lasting_unread().filter(|it| it.by.site == view.site()).count(), 1);
 }

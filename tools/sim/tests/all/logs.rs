@@ -63,7 +63,10 @@ fn a_move_is_not_redone_through_directories_that_are_half_way_through_replay() {
 #[test]
 fn a_long_replay_goes_in_slices_and_shows_nothing_until_it_is_whole() {
     let saves: Vec<_> = (0..60).map(|save| write("f", &format!("save {save}"))).collect();
-    let story = Story::after(&[write("f", "old")]).at(SKARV, &saves).at(BERGEN, &[write("f", "bergen")]);
+    let story = Story::after(&[write("f", "old")])
+        .at(SKARV, &[Act::Load("f".into())])
+        .at(SKARV, &saves)
+        .at(BERGEN, &[write("f", "bergen")]);
     let mut story = story.meet(BERGEN, TERNE).step(Step::Throttle(SKARV, 5));
     story = story.step(Step::Connect(SKARV, TERNE)).step(Step::Wait(SKARV, 5_000));
     while story.0.replaying().is_none() {

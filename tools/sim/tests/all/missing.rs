@@ -2,7 +2,7 @@
 
 use hawser_model::{Name, ObjectId};
 use hawser_replica::Log;
-use hawser_sim::history::Step;
+use hawser_sim::history::{Act, Step};
 use hawser_sim::shown::content;
 
 use crate::story::*;
@@ -70,7 +70,7 @@ fn it_holds_up_no_reclaiming_which_spares_its_stand_in_until_that_is_needless() 
     assert!(floor(&story) >= csn);
 
     let story = story.step(Step::Unearth(TERNE)).ends_with(&["f=lost"], &[]);
-    let story = reclaim_all(story.at(BERGEN, &[write("f", "new")]));
+    let story = reclaim_all(story.at(BERGEN, &[write("f", "new"), Act::DismissUnread]));
     assert_eq!(story.0.view(BERGEN).superseded(file.object).count(), 0);
 }
 

@@ -10,6 +10,9 @@ use crate::story::*;
 
 const DAY: i64 = 86_400;
 
+/// A save that has not read another site's version keeps that, until this.
+const DISMISS: Act = Act::DismissUnread;
+
 impl Story {
     /// Every site that is there does all its chores, as often as it takes.
     fn tidy(self, sites: &[usize]) -> Self {
@@ -65,7 +68,7 @@ fn saves_deletes_and_settled_conflicts_leave_nothing_behind() {
         story = story.at(SKARV, &[write("f", &text("s")), write("scratch", &text("x"))]);
         story = story.at(TERNE, &[write("f", &text("t"))]).commit(&[SKARV, TERNE]);
         story = story
-            .at(LUNDE, &[mv("f (conflict from Terne)", "f"), rm("scratch")])
+            .at(LUNDE, &[mv("f (conflict from Terne)", "f"), rm("scratch"), DISMISS])
             .settle()
             .tidy_all()
             .settle();
@@ -168,8 +171,9 @@ fn a_forgotten_file_that_is_saved_again_stays_as_private_as_its_directory_was() 
 fn a_clock_that_is_wrong_for_a_while_neither_holds_history_nor_drops_it_early() {
     for (site, days) in [(SKARV, 365), (SKARV, -365), (BERGEN, -365)] {
         let story = Story::after(&[write("f", "1")]).tidy_all().step(Step::Skew(site, days * DAY));
-        let story = story.at(site, &[write("f", "2")]).settle().tidy_all().on_day(0).tidy_all();
-        let story = story.at(BERGEN, &[write("f", "3")]).settle().on_day(1).tidy_all().on_day(29).tidy_all();
+        let story = story.at(site, &[write("f", "2"), DISMISS]).settle().tidy_all().on_day(0).tidy_all();
+        let story =
+            story.at(BERGEN, &[write("f", "3"), DISMISS]).settle().on_day(1).tidy_all().on_day(29).tidy_all();
         assert_eq!(story.rows(SKARV, Table::Versions), 2, "{days} days at site {site}");
         assert_eq!(story.on_day(32).tidy_all().rows(SKARV, Table::Versions), 0, "{days} days at site {site}");
     }
@@ -201,6 +205,7 @@ fn a_file_that_is_kept_open_holds_nothing_back_and_its_save_is_kept() {
         1,
         Act::Close("3".into()),
     ));
+    let story = story.step(Step::Do(SKARV, 0, DISMISS));
     let story = story.at(BERGEN, &[write("f", "4"), write("g", "5")]).tidy_all();
     assert_eq!(story.rows(BERGEN, Table::Versions), 0);
     story
@@ -272,7 +277,8 @@ fn a_forgotten_version_that_is_still_shown_can_be_changed_like_any_other() {
 fn on_forgotten_copy(meanwhile: Act, aboard: Act) -> Story {
     let story = Story::after(&[write("f", "0")]).step(Step::KeepNothing);
     let story = story.at(SKARV, &[write("f", "s")]).at(TERNE, &[write("f", "t")]).commit(&[SKARV, TERNE]);
-    let story = story.step(Step::Backup(TERNE)).at(BERGEN, &[meanwhile]).settle().tidy_all().settle();
+    let story =
+        story.step(Step::Backup(TERNE)).at(BERGEN, &[meanwhile, DISMISS]).settle().tidy_all().settle();
     story.step(Step::Restore(TERNE)).at(TERNE, &[aboard]).settle()
 }
 
@@ -288,4 +294,32 @@ fn what_is_done_to_a_forgotten_copy_is_not_done_to_its_original() {
             assert_eq!(file.attrs.mode, 0o644);
         }
     }
+}
+
+#[test]
+fn a_version_that_was_replaced_unread_stays_until_its_record_is_closed_even_if_its_file_is_deleted() {
+    for last in [write("f", "3"), rm("f")] {
+        let story = Story::after(&[write("f", "1")]).step(Step::KeepNothing);
+        let before = story.rows(TERNE, Table::Objects) - usize::from(last == rm("f"));
+        let story = story.at(SKARV, &[write("f", "2"), last]).settle().forget(true);
+        let records = Vec::from_iter(story.0.view(TERNE).lasting_unread());
+        assert_eq!((records.len(), story.rows(TERNE, Table::Versions)), (1, 1));
+        assert_eq!(story.0.view(TERNE).content_of(records[0].version).map(|it| it.size), Some(1));
+
+        let story = story.at(TERNE, &[DISMISS]).settle().forget(true);
+        assert_eq!([Table::Versions, Table::Objects].map(|table| story.rows(SKARV, table)), [0, before]);
+    }
+}
+
+#[test]
+fn a_file_keeps_its_latest_hundred_records_open() {
+    let mut story = Story::after(&[write("f", "0")]).step(Step::KeepNothing);
+    for turn in 1..=105 {
+        story = story.at([BERGEN, SKARV][turn % 2], &[write("f", &turn.to_string())]).meet(BERGEN, SKARV);
+    }
+    let story = story.settle().forget(true);
+    assert_eq!(
+        (story.0.view(TERNE).lasting_unread().count(), story.rows(TERNE, Table::Versions)),
+        (100, 100)
+    );
 }

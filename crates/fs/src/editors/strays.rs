@@ -1,15 +1,36 @@
-//! Tells the site that a rename is the first half of a save, in case the second half never comes.
+//! The mount's part in copying [edits that have strayed](hawser_tree::View::strays). It asks for the copies, and tells
+//! the site that a rename is the first half of a save, in case the second half never comes.
 //!
 //! A program has read `hull.dwg`, has written `hull.tmp`, and now moves `hull.dwg` aside. Another site's edit that follows
 //! that move gets a conflict copy under the old name, even if the program or its node dies before `hull.tmp` is in place.
 
+use std::time::Duration;
+
 use hawser_model::Kind;
 use hawser_replica::Command;
 use hawser_rules::{ends_like_a_backup, is_backup_of};
+use hawser_site::Site;
 use hawser_tree::{At, Companion, Witness, is_lock_name};
 
 use crate::FileSystem;
 use crate::editors::{Address, Editor};
+use crate::file_system::now;
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const MOST_AT_ONCE: usize = 256;
+
+pub(crate) async fn copy_strayed_edits(site: Site) {
+    site.ready().await;
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let rows = site.view();
+        let strays = hawser_site::blocking(move || rows.tree().strays(now())).await;
+        for records in strays.chunks(MOST_AT_ONCE) {
+            // What is refused is found again.
+            drop(site.execute(Command::CopyStrays(records.to_vec())).await);
+        }
+    }
+}
 
 impl FileSystem {
     /// Call it before `editor` renames the file at `from`, which it knows as `name`.
