@@ -595,11 +595,47 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 
 `open-log-lost-on-clean-stop` now signals its logger only if that still runs. Its workload and check are unchanged. **No verdict.**
 
-## With the proof of bytes
+## Sets of values
+## Room is granted at the write
+
+The verdicts are a tester's, who wrote none of it. All needed a save that is refused after its writes were accepted, which [no longer happens](grants.md).
+
+| Test | Demanded | Demands now | Verdict |
+|---|---|---|---|
+| `full-lone-node-refuses-a-logs-rotation` | A refused `sync` of the log shows that the disk is full | A refused save of another file shows it. The verdict is the same | As strict |
+| `dated-name-is-replaced-by-unsaved-file`, `unsaved-file-takes-young-files-name`, `refused-temporary-takes-vacated-name` | The rename is refused | Rename and close succeed, the name has all the bytes, and the disk is still full | Stricter: a success with every byte, in place of a refusal |
+| `slow-transaction-is-refused-on-full-site` | One commit is kept in memory, and the second refused | Both are refused as "disk is full", and the database is sound without them | An allowed trade: an honest refusal for a commit that was only in memory. The refusal now comes before the pause, so the pause tests little |
+| `stop-loses-commits-that-wait-for-room` | The commit is confirmed, and survives | The database has exactly the commits that were confirmed. A refusal must be for room. Which happens depends on whether the node has heard of the full disks | Was weaker: after a refusal, nothing was left for the stop to save. Tightened, and now as strict: an open file's accepted writes must survive the stop, and a commit must be refused once the node has heard |
+| `spool-files-fill-the-disk` | A third user's save pushes the spool out, against P32. It was a known failure | That save gets `ENOSPC`, and works after `retention --release` | An allowed trade: an honest refusal. Nothing tells a spool's deletes from those that P32 protects against, so both scripts could not hold. Both outcomes are demanded exactly |
+| `an_open_after_a_refused_close_finds_the_last_saved_version`, `a_close_that_was_refused_is_not_saved_by_the_release` | The write succeeds, and the close fails | Both fail. The second writes up to 4 MiB, and not 1, to outrun the grant. The verdicts are the same | As strict, by reading |
+| `a_handle_that_read_a_refused_save_cannot_patch_what_is_there_instead` | All 4 MiB are accepted, read, and refused at the sync | The first MiB is written before the disks fill, and read. The rest and the sync are refused. The verdict is the same | As strict, by reading. What is read may be any prefix of at least the MiB that was accepted |
+| `commits_that_a_full_site_cannot_save_yet_are_kept_and_no_node_reads_without_them`, now `commits_that_a_full_site_could_not_save_are_refused_and_every_node_agrees` | The commit is kept in memory, and locks other nodes out | It is refused. After a kill of its node, every node and site has just the confirmed commit | An allowed trade, by reading, and stricter by the kill |
+| `disk-without-inodes-raises-no-alarm` | It ended early if its second save worked, which a grant now lets it do | One of its two saves is refused, and the alarm is raised | Had become weaker with no edit. Tightened by the tester |
+| `the_room_that_was_set_aside_for_a_dead_node_comes_back` (new) | Saves until one is refused | 120 MiB of saves | As strict about the grant. The first form met K72's wait, which the last release has too |
+
 
 | Test | Change | Verdict |
+| `merged-file-regains-removed-attribute-by-other-ways` | The same story. It demanded that removing a merged file's `user.common` end both sites' values, of which only one could be read. It now demands exactly one copy, with the other value | As strict, and a trade that is allowed: a copy for a hidden value |
+| The reference model | It merges attributes with the product's `merge_xattrs`, where it had its own "greater value". The unit tests of `xattr_values.rs` check that function on all small sets | Was weaker. Tightened: it now asserts by itself that the greatest value has the name, and that none is dropped or made up |
+
+## Changes that came with checked commands
+
+| `previous-versions` | It demanded that a vessel's past show a state of the office that the vessel never had. The story is the same. The vessel's past must now be empty for that second, and it must get the old bytes by `restore --at --to`, which must fail while the link is cut. The browsing, read-only and Samba checks on that second are made at the office. `EIO` for a read in `.hawser/past` whose bytes are out of reach is no longer played | **Weaker as written, now as strict.** The empty past is the right answer, and the Samba checks are whole. The `EIO`, and a read in the past that fetches from another site, were dropped: `past-gives-error-for-bytes-out-of-reach` plays both |
+| `restore-since-goes-by-arrival` | It steps the office's clock to stand for two hours that pass. A running node now knows that they have not, so the office is restarted before the last restore. The verdicts are the same | **As strict.** The restart only makes the step stand for time again. The running node's case has its own story, `restore-since-misses-delete-before-clock-jump` |
+| `mirror.rs`, the random rounds | Each round also demands that a dry run counts as the pass does | **Stricter** |
+| Twelve stories, `answers.rs` and `people.rs`, which run `resolve PATH` to discard a side | Each runs `hawser conflicts` first, since a path that has not been listed is now refused. Nothing else changes | **An allowed trade:** an honest refusal for a loss. No check has changed, and `settling-unlisted-conflict-discards-save` demands the refusal |
+
+Seed 224 of the new `dry-run-differs-from-pass` was set apart as a known failure. That weakened no older test, but the fault was new. It is mended, and its script holds.
+
+## With the proof of bytes
+
 |---|---|---|
-| `mirror-takes-lost-file-for-deleted`, `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence` | They need a save that is lost whole, and got it from one bad sector, which was a bug. The pack now loses all from that sector on. Stories and verdicts are unchanged | Awaits a verdict |
+| `mirror-takes-lost-file-for-deleted`, `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence` | They need a save that is lost whole, and got it from one bad sector, which was a bug. The pack now loses all from that sector on. Stories and verdicts are unchanged | Weaker, and now tightened: no script had the bad sector any more, and with it `backup-fails-for-ever-after-lost-save` fails. Four play it again, as `mirror-takes-damaged-file-for-deleted`, `mirror-brings-damaged-file-back-in-the-open`, `backup-leaves-out-damaged-save-in-silence` and the known failure `backup-keeps-failing-for-damaged-save`. The dismissed one cannot: its `settle` waits for equal trees, and the author now shows the damaged file. By hand, its pass mends both files |
+| `retiring-is-refused-for-versions-site-never-had`, `retiring-is-refused-for-what-third-site-gave-up` | They demanded the guess that an absent site lacks what a full disk has given up, which is K17. With the same story they now demand a refusal that names exactly those versions, and that `--lose-history` then works. The controls still demand a retirement with no flag | An allowed trade: a loss for an honest refusal. The verdicts are exact |
+| Five assertions in `content/tests/store/recovery.rs` | They ask `prove` where they asked `find_damage_in`, and expect the same | Stricter: a file that is absent or unknown no longer passes for one with no damage |
+| `new-disk-in-site-of-two-never-catches-up` | It ended at the advice to recover. It now follows that, and goes on to its verdict | Stricter. It found `token-just-after-recovery-is-refused` |
+| The control of `retiring-drops-version-of-absent-author` | With Oslo switched off the retirement is now refused, so the control could not be tried. Oslo now stays within reach there. The story is unchanged | By the tester: the same trade |
+| Test | Change | Verdict |
 
 ## With lasting records
 

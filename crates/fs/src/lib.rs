@@ -30,7 +30,7 @@ pub use attributes::opening_up::{AskNeighbours, ToSave};
 pub use attributes::{Metadata, STATE_XATTR, SetMetadata};
 pub use error::{Errno, Result};
 pub use file_system::{Caller, FileSystem};
-pub use fuse::locate::{Located, locate, overlaps};
+pub use fuse::locate::{Located, locate, mount_point_of, mount_points_in_fstab, overlaps, without_links};
 pub use fuse::{Covered, EarlyMount, Mount, MountError, MountOptions, mount};
 pub use gate::{Gate, keep_gate};
 pub use hawser_tree::UNFINISHED_XATTR;

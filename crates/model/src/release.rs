@@ -28,14 +28,26 @@ impl Level {
     pub const TALLIES: Self = Self(4);
     /// Adds [`crate::Action::Heir`].
     pub const HEIRS_OF_FOLDERS: Self = Self(4);
+    /// Adds [`crate::Action::RestoredAs`].
+    pub const RESTORED_FOLDERS: Self = Self(5);
+    /// Adds the rows that say when another site's version landed.
+    pub const LANDING_TIMES: Self = Self(5);
     /// Adds the command by which the sync of a directory confirms deletes.
     pub const DIRECTORY_SYNCS: Self = Self(4);
     /// Adds [`crate::AttrChange::ModeOfList`].
     pub const MODES_OF_LISTS: Self = Self(3);
     /// Adds [`crate::AttrChange::ModeFrom`].
     pub const MERGED_MODES: Self = Self(4);
+    /// Adds [`crate::AttrChange::Value`].
+    pub const SETS_OF_VALUES: Self = Self(5);
     /// Adds [`crate::Action::OnFork`].
     pub const WORD_ON_FORKS: Self = Self(4);
+    /// Adds the messages by which a site's nodes set room aside for each other's writes.
+    pub const GRANTS: Self = Self(5);
+    /// Adds [`crate::Action::Replace`], [`crate::Action::PutBack`], [`crate::Action::Respell`] and [`crate::Action::RenamedFrom`].
+    pub const WHOLE_RENAMES: Self = Self(5);
+    /// Adds the rows by which `stat` gives a new change time to what a merge of large directories has renamed.
+    pub const DATES_OF_MERGES: Self = Self(5);
     /// Adds [`crate::Action::Unread`] and [`crate::Action::Reviewed`].
     pub const LASTING_RECORDS: Self = Self(5);
 }

@@ -316,6 +316,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             writer.head.committing &= !cold;
             if *cold {
                 tree.start_cold(writer.head.lamport);
+                crate::log::stops::note(tree);
             }
             // What was right to do in its last life, such as opening an epoch, may not be in this.
             rehearsal::abandon(tree.txn());
@@ -346,7 +347,10 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::SyncDir { uid, dir, successors } => tree.confirm_removals(*uid, *dir, successors),
         Command::NodeGone(node) => tree.node_gone(*node, writer),
         Command::Locked(ino, is_locked) => tree.set_locked(*ino, *is_locked),
-        Command::Land(versions) => writer.land(tree, versions),
+        Command::Land(versions) => {
+            crate::log::landings::note(tree, versions);
+            writer.land(tree, versions)
+        }
         Command::LandDelivered(seen) => writer.land(tree, &[*seen]),
         Command::Discard(objects) => {
             let dropped: Vec<Op> = objects.iter().flat_map(|object| tree.discard(*object)).collect();

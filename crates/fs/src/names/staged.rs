@@ -19,7 +19,7 @@ use crate::{Caller, Errno, FileSystem, Result, ToSave};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
-/// A node that has failed to save for this long, and does not count as down, has been refused.
+/// A node that has failed to save for this long, and does not count as down, is waiting for room.
 const SILENCE_SHOWS_WITHIN: Duration = Duration::from_secs(4);
 
 /// How an open file has lost its name. Each field is one of its numbers, since a save may bring it back under a greater one.
@@ -129,16 +129,11 @@ impl FileSystem {
         Ok(())
     }
 
-    /// The same, for another node that is about to rename the file. If they are refused, a hold tells the site that it lacks them.
+    /// The same, for another node that is about to rename the file. If that fails, the file is held.
     pub(crate) async fn save_staged(&self, ino: Ino) -> Result<()> {
         let Err(error) = self.save_written(ino).await else { return Ok(()) };
         for (_, file) in self.open_as(ino) {
-            let (turn, mut state) = (file.turn.lock().await, file.state.lock().await);
-            if state.holders.is_empty() && state.database.is_none() {
-                state.holders = state.unsaved.iter().flat_map(|it| it.writers.keys().copied()).collect();
-                drop(state);
-                self.show_instead(&file, &turn, None, false).await?;
-            }
+            self.hold_for_unsaved(&file, &file.turn.lock().await).await?;
         }
         Err(error)
     }
@@ -149,9 +144,9 @@ impl FileSystem {
         let (site, ino) = (&self.0.site, file.ino);
         self.note_no_write_under_way(ino);
         // A name that has just been vacated may cease to count while the save looks for room.
-        let was_taken = self.needs_all_bytes(from, to);
+        let was_taken = self.follows_another(to);
         if let Err(error) = self.save_written(ino).await
-            && (was_taken || self.needs_all_bytes(from, to))
+            && (was_taken || self.follows_another(to))
         {
             return Err(error);
         }
@@ -168,7 +163,7 @@ impl FileSystem {
         while !writers().is_empty() {
             let have_saved = ask(ToSave::File(ino)).await;
             let is_only_created = site.fresh().await.tree().is_only_created(ino);
-            let needs_all = self.needs_all_bytes(from, to);
+            let needs_all = self.follows_another(to);
             let is_up = |node| site.nodes().iter().any(|it| it.member.id == node && it.role != Role::Down);
             let is_refused = writers().into_iter().any(|node| !have_saved.contains(&node) && is_up(node));
             let may_go = match is_only_created {
@@ -184,40 +179,9 @@ impl FileSystem {
         Ok(())
     }
 
-    /// Whether the rename must fail if staged writes cannot be saved. A rotation to a free name completes no save.
-    fn needs_all_bytes(&self, from: &At, to: &At) -> bool {
-        match from.dir == to.dir && is_next_generation(from.name.as_bytes(), to.name.as_bytes()) {
-            true => self.item_at(to).is_some(),
-            false => self.follows_another(to),
-        }
-    }
-
     /// Whether a file that takes that name would pass for the next version of another.
     fn follows_another(&self, to: &At) -> bool {
         let rows = self.0.site.view();
         rows.tree().is_or_was_just_taken(to) || rows.tree().was_just_left_by_new_file(to)
-    }
-}
-
-/// As `log.1` or `log.0` is of `log`, and `log.2` of `log.1`.
-fn is_next_generation(from: &[u8], to: &[u8]) -> bool {
-    let Some(dot) = to.iter().rposition(|byte| *byte == b'.') else { return false };
-    let stem = &to[..dot];
-    match str::from_utf8(&to[dot + 1..]).ok().and_then(|digits| digits.parse::<u16>().ok()) {
-        Some(0 | 1) if from == stem => true,
-        Some(number @ 1..) => from == [stem, format!(".{}", number - 1).as_bytes()].concat(),
-        _ => false,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn only_the_next_number_is_a_rotation() {
-        let is_one = |(from, to): (&str, &str)| super::is_next_generation(from.as_bytes(), to.as_bytes());
-        assert!([("a.log", "a.log.1"), ("log", "log.0"), ("log.9", "log.10")].into_iter().all(is_one));
-        let saves =
-            [("log.1", "log"), ("log.2", "log.1"), ("log", "log.2027"), ("ls.new", "ls.1"), ("a", "a-1")];
-        assert!(!saves.into_iter().any(is_one));
     }
 }

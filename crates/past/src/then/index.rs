@@ -1,15 +1,17 @@
-//! What the tree's rows do not say of the past: moves, changes of attributes, and when anything changed.
+//! What the tree's rows do not say of the past: moves, changes of attributes, and when anything reached this site.
 //!
 //! Invariant: it has all of those from [`Index::earliest`] on, up to the last update. It reads each entry of the log once,
 //! so that to look one name up at sixty times, as Windows does, reads the log not at all.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
+use std::ops::RangeBounds;
 
-use hawser_model::{Action, Entry, EntryId, Name, NameRules, ObjectId, Time};
+use hawser_model::{Action, Entry, EntryId, Lamport, Name, NameRules, ObjectId, SiteId, Time};
 use hawser_replica::{Log, Vector};
 use hawser_tree::{Stamp, View};
 
+use super::gaps::Gaps;
 use crate::changes::{Change, What};
 
 /// At some 150 bytes each. Beyond that the older half is dropped, and with it the times that it served.
@@ -38,6 +40,9 @@ struct Mention {
 pub struct Index {
     read: Vector,
     mentions: HashMap<ObjectId, Vec<Mention>>,
+    /// When other sites' entries came. By a site and the first timestamp of a run that came in one second: its last, and that second.
+    arrivals: BTreeMap<(SiteId, Lamport), (Lamport, i64)>,
+    /// Of mentions and arrivals.
     count: usize,
     /// What has been moved from or to each name, by directory and the name's hash.
     passers: BTreeMap<(ObjectId, u64), BTreeSet<ObjectId>>,
@@ -50,20 +55,55 @@ pub struct Index {
     first_second: Option<i64>,
     /// Changes up to then may be missing, here or in the log.
     complete_from: i64,
+    gaps: Gaps,
     truncated: hawser_model::Csn,
 }
 
 impl Index {
     /// Takes in the entries that are new.
     pub fn update(&mut self, log: &Log, view: &View, now: Time) {
-        for (entry, time) in log.entries_beyond(&self.read.clone(), now) {
-            self.add(&entry, time.parts().0, view.genesis().names);
+        log.stops().for_each(|second| self.gaps.note_stop(second));
+        for (entry, time, arrived) in log.entries_beyond(&self.read.clone(), now) {
+            let is_foreign = entry.id.origin.site != view.site();
+            if let Some(arrived) = arrived {
+                self.gaps.note_entry(arrived, is_foreign.then_some(time.parts().0));
+            }
+            let second = match arrived {
+                Some(second) if is_foreign => self.note_arrival(&entry, second),
+                _ => time.parts().0,
+            };
+            // It came with a whole state, so nothing says what this site showed before.
+            if arrived.is_none() {
+                self.complete_from = self.complete_from.max(second);
+            }
+            self.add(&entry, second, view.genesis().names);
         }
         self.read = log.held();
-        if std::mem::replace(&mut self.truncated, log.truncated().csn) != self.truncated {
-            let reach = log.reaches_back_to().map(|time| time.parts().0);
-            self.complete_from = self.complete_from.max(reach.unwrap_or(0));
+        self.complete_from = self.complete_from.max(log.last_state_arrived().unwrap_or(0));
+        if std::mem::replace(&mut self.truncated, log.truncated().csn) != self.truncated
+            && let Some(first) = log.first_after_truncation()
+        {
+            let by = Stamp { site: first.id.origin.site, uid: first.uid, seconds: first.time().parts().0 };
+            self.complete_from = self.complete_from.max(self.second_here(by, first.lamport));
         }
+    }
+
+    fn note_arrival(&mut self, entry: &Entry, second: i64) -> i64 {
+        let site = entry.id.origin.site;
+        match self.arrivals.range_mut((site, Lamport(0))..(site, entry.lamport)).next_back() {
+            Some((_, (last, came))) if *came == second => *last = entry.lamport.max(*last),
+            _ => {
+                self.arrivals.insert((site, entry.lamport), (entry.lamport, second));
+                self.count += 1;
+            }
+        }
+        second
+    }
+
+    /// When a change was made at this site, or came to it.
+    pub(super) fn second_here(&self, by: Stamp, lamport: Lamport) -> i64 {
+        let run = self.arrivals.range((by.site, Lamport(0))..=(by.site, lamport)).next_back();
+        run.filter(|(_, (last, _))| lamport <= *last).map_or(by.seconds, |(_, (_, came))| *came)
     }
 
     fn add(&mut self, entry: &Entry, second: i64, rules: NameRules) {
@@ -78,6 +118,7 @@ impl Index {
                     true
                 }
                 Action::Create { .. } | Action::Write { .. } | Action::Delete { .. } => false,
+                Action::Respell { .. } => true,
                 action if action.changes_attributes() => true,
                 _ => continue,
             };
@@ -101,18 +142,25 @@ impl Index {
 
     fn drop_older_half(&mut self) {
         let mut seconds = Vec::from_iter(self.mentions.values().flatten().map(|it| it.second));
+        seconds.extend(self.arrivals.values().map(|(_, came)| *came));
         let middle = *seconds.select_nth_unstable(self.count / 2).1;
         self.mentions.values_mut().for_each(|mentions| mentions.retain(|it| it.second > middle));
         self.mentions.retain(|_, mentions| !mentions.is_empty());
         self.passers.values_mut().for_each(|objects| objects.retain(|it| self.mentions.contains_key(it)));
         self.passers.retain(|_, objects| !objects.is_empty());
-        self.count = self.mentions.values().map(Vec::len).sum();
+        self.arrivals.retain(|_, (_, came)| *came > middle);
+        self.count = self.mentions.values().map(Vec::len).sum::<usize>() + self.arrivals.len();
         self.complete_from = self.complete_from.max(middle);
     }
 
     /// The first second at which the tree can be shown.
     pub fn earliest(&self, view: &View, now: Time) -> i64 {
         self.complete_from.max(now.parts().0.saturating_sub_unsigned(view.retention().as_secs()))
+    }
+
+    /// Whether the tree can be shown as it was at `second`.
+    pub fn reaches(&self, view: &View, now: Time, second: i64) -> bool {
+        (self.earliest(view, now)..=now.parts().0).contains(&second) && !self.gaps.contains(second)
     }
 
     /// The seconds that are worth offering to a user: just before the latest changes and their own, and round times further back.
@@ -123,7 +171,8 @@ impl Index {
         });
         let latest = [None, Some(uid)].into_iter().filter_map(|who| self.latest.get(&who)).flatten();
         let times = BTreeSet::from_iter(latest.map(|second| second.saturating_sub(1)).chain(round));
-        times.into_iter().rev().filter(|time| (earliest..=now).contains(time)).take(MAX_TIMES).collect()
+        let is_known = |time: &i64| (earliest..=now).contains(time) && !self.gaps.contains(*time);
+        times.into_iter().rev().filter(is_known).take(MAX_TIMES).collect()
     }
 
     /// What has been moved into or out of a directory, under one name or any.
@@ -133,8 +182,8 @@ impl Index {
         self.passers.range(range).flat_map(|(_, objects)| objects).copied().collect()
     }
 
-    /// An object's moves and changes of attributes after `second`, newest first.
-    pub(super) fn changes_after(&self, log: &Log, object: ObjectId, second: i64) -> Vec<Change> {
+    /// An object's moves and changes of attributes that were made or came here in these `seconds`, newest first.
+    pub(super) fn changes(&self, log: &Log, object: ObjectId, seconds: impl RangeBounds<i64>) -> Vec<Change> {
         let read = |mention: &Mention| {
             let entry = log.entry(mention.entry)?;
             Some(Change {
@@ -144,8 +193,9 @@ impl Index {
                 what: What::of(log, &entry, mention.op)?,
             })
         };
-        let later = self.mentions.get(&object).into_iter().flatten().filter(|it| it.second > second);
-        let mut changes = Vec::from_iter(later.filter_map(read));
+        let within =
+            self.mentions.get(&object).into_iter().flatten().filter(|it| seconds.contains(&it.second));
+        let mut changes = Vec::from_iter(within.filter_map(read));
         changes.sort_unstable_by_key(|change| std::cmp::Reverse(change.order));
         changes
     }

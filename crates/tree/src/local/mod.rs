@@ -23,6 +23,7 @@ mod plan;
 pub(crate) mod rearrange;
 pub(crate) mod regrant;
 mod removals;
+mod renames;
 mod repeat;
 mod replace;
 pub(crate) mod rescue;
@@ -36,6 +37,7 @@ mod stall;
 mod twins;
 mod unread;
 mod unseen;
+mod xattrs;
 
 use hawser_model::Op;
 
@@ -108,8 +110,7 @@ impl Tree<'_> {
         self.name_heirs(uid, call, journal);
         let ends = self.ends_of(uid, call);
         let replaces = self.view().replaced_by(uid, call);
-        let last_save =
-            self.view().file_ended_by(call).and_then(|file| self.view().unlogged_save(&file, uid));
+        let last_save = self.view().save_ended_by(uid, call).map(|(_, last)| last);
         let mut edit = Edit::new(self, uid);
         let ino = edit.dispatch(call)?;
         edit.keep_for_history(call, last_save);

@@ -1,6 +1,6 @@
 //! Several calls as one step, for changes that a person decides on after looking.
 
-use hawser_model::{Added, AttrChange, Seen};
+use hawser_model::{Added, AttrChange, ObjectId, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::namespace::require;
@@ -28,6 +28,9 @@ pub struct Plan {
     /// The id of a [tally](View::tally), and the count that it is to be raised to.
     #[serde(with = "Added::<8261>")]
     pub tally: Option<(u64, u64)>,
+    /// A deleted folder [that has a quota](View::has_quota_by_place), and the directory that it has been restored as.
+    #[serde(with = "Added::<6605>")]
+    pub restored: Option<(ObjectId, Ino)>,
     /// The versions whose [records](crate::Unread) are to be closed. It needs [`hawser_model::Level::LASTING_RECORDS`].
     #[serde(with = "Added::<6402>")]
     pub reviewed: Vec<Seen>,
@@ -56,6 +59,9 @@ impl Tree<'_> {
         }
         if let Some((id, count)) = plan.tally.filter(|(id, count)| *count > self.view().tally(*id)) {
             self.txn.put(Table::Meta, key_of_tally(id), &count);
+        }
+        if let Some((folder, dir)) = plan.restored {
+            self.note_restored(uid, folder, dir, journal);
         }
         if plan.clears_up {
             self.recovering = self.view().change_in_doubt(plan.premises.iter().map(|(_, file)| file.ino));

@@ -62,6 +62,10 @@ pub enum ConflictKind {
     ChangeReplace,
     /// One site settled a conflict by keeping this file, and another deleted it. It is kept.
     KeepDelete,
+    /// Two sites gave an extended attribute or a stream different values. The thing has both.
+    AttributeAttribute,
+    /// A move over this file was skipped. It is kept.
+    MoveReplace,
 }
 
 impl Conflict {
@@ -80,12 +84,14 @@ impl ConflictKind {
             Self::EditDelete => "edit-delete",
             Self::MoveDelete => "move-delete",
             Self::KeepDelete => "keep-delete",
+            Self::MoveReplace => "move-replace",
             Self::DirectoryKept => "directory-kept",
             Self::MoveMove => "move-move",
             Self::MoveCycle => "move-cycle",
             Self::LostSave => "lost-save",
             Self::Recovered => "recovered",
             Self::ChangeReplace => "change-replace",
+            Self::AttributeAttribute => "attribute-attribute",
         }
     }
 }
@@ -96,9 +102,11 @@ impl From<&NoteKind> for ConflictKind {
             NoteKind::DeleteMetEdit => Self::EditDelete,
             NoteKind::DeleteMetMove => Self::MoveDelete,
             NoteKind::DeleteMetKeep => Self::KeepDelete,
+            NoteKind::ReplaceMetMove => Self::MoveReplace,
             NoteKind::DeleteMetContents => Self::DirectoryKept,
             NoteKind::Lost | NoteKind::LostFile(_) => Self::LostSave,
             NoteKind::Recovered => Self::Recovered,
+            NoteKind::ValueMetValue => Self::AttributeAttribute,
             NoteKind::ChangeMetReplace(_) => Self::ChangeReplace,
             NoteKind::MoveMetMove(_) => Self::MoveMove,
             NoteKind::MoveMetCycle(_) => Self::MoveCycle,
@@ -184,6 +192,7 @@ impl View<'_> {
             face.is_noted() && Face { removed_by, ..face.clone() }.is_noted()
         };
         thing.faces.iter().any(is_noted)
+            || thing.face_with_other_value().is_some()
             || record.missing().any(|it| it.absence == Some(Absence::Everywhere) && it.place == *place)
             || forks.any(|fork| fork.pinned_from.as_ref() == Some(&place.name))
             || ino != Ino::ROOT
