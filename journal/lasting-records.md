@@ -23,7 +23,7 @@ A copy needs a fact: this process had an earlier version under this name, or a d
 Saves in steps need no deputies. A name remembers the work that has left it, and whoever fills it is judged as if that were still there (`departures.rs`). That memory holds no bytes and
 watches no process, since the record holds them. It is bounded, and what it forgets has its record.
 
-`hawser conflicts --json` still lists only conflicts, and `hawser unread` only this site's records unless it is given `--all`. Programs take an empty list from either for "nothing happened here".
+`hawser conflicts --json` still lists only conflicts unless it is given `--with-unread`, and `hawser unread` only this site's records unless it is given `--all`. Programs take an empty list from either for "nothing happened here".
 
 | Deleted | |
 |---|---|
@@ -58,11 +58,37 @@ Each ran three times. Only git's count varies, probably with whether it reads a 
 
 One `hawser resolve --unread --dismiss` closes all. The working month, LibreOffice and FreeCAD themselves were not run. The drawing is saved by a script: a temporary file, a delete of the backup and two renames.
 
+## Deletes that were half of a replacement
+
+At first a passing record became lasting only when the same name in the same directory was filled. [A tester](verdicts.md#lasting-records-at-464a5e52) lost work with `rm -r; cp -r`, and with `mv aside; cp; rm aside`.
+
+| Option | Outcome |
+|---|---|
+| Sweep the passing records now and then | Not built. It races with a short retention |
+| Walk a deleted directory when its name is filled | Not built. Its deletes may still be in a draft |
+| **List each passing record under the routes to its file, former ones too** (`supplanted.rs`) | Chosen. An unread delete of another site's file writes three more rows, and a file's first bytes cost two seeks. Neither was timed |
+
+A file's 101st record also closed its first, to keep its row small. A copy for each further one would bury a folder, so there is now no limit.
+
 ## Wrong guesses
 
 - That whoever fills a name works from the version which the call names. A new file's first save names its own empty version, and brought back what `rm` had deleted. The simulator found that at seed 0.
 - That a deleted fork may be forgotten while a record keeps its ancestor. The ancestor then counted as not deleted, and a restored site showed it (seed 2592).
 - That an empty version is work once something has been saved on top of it (seed 220).
+
+## What is left
+
+- A file's records are in its row, which each save rewrites. Two sites that overwrite it in turns for ever make that slower until somebody dismisses them. They need a table of their own that is rolled back.
+- `hawser status` reads every object that has a record, and `.hawser/unread` finds all of a user's at most every five seconds. Both need an index for very many.
+- A rename of a directory looks at every passing record beneath its new path in one command.
+- Former paths are bounded: 8 in each of 16,384 rows. One that is forgotten leaves a passing record.
+- A record stays passing if its name goes to a directory or is filled by another site, or if it was made below level 5.
+- A document that is a directory gets records where it had copies, and [that change of its tests](test-changes.md#with-lasting-records) is not settled.
+- Since the merge with whole renames, and since `supplanted.rs`, only six stories have run, once each: `replacement-in-steps-loses-unread-work`, `unread-work-is-hard-to-find`, `unread-work-ends-with-the-history`,
+  `concurrent-work-is-deleted-unseen`, `stale-editor-of-a-directory-leaves-no-copy` and `work-in-turns-leaves-no-copy`. They held. The counts above are from before.
+  **Still to run:** `make lint`, all unit and e2e tests, the simulator with its tightened check, 20 repeats of the changed stories, the other stories about editors, backups' names and `.hawser`, and the upgrade from 0ec16ca0.
+- The simulator demands a lasting record only after a save in place, and so would not have found the losses above.
+- Never run: 100,000 new seeds, the working month, LibreOffice and FreeCAD, `.hawser/unread` through Samba, and many records on a full disk.
 
 ## Bugs that it ends
 

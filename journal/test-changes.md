@@ -643,15 +643,16 @@ Where a copy has become a lasting record, the verdict demands that the record is
 
 | Test | Change | Verdict |
 |---|---|---|
-| `distant-deputies-leave-no-copy` | The two lists that another node renames into place must have exactly one lasting record and no copy. The other five must have one copy, as before, and now no record | Awaits a verdict |
-| `stale-editor-behind-changed-link-leaves-no-copy` | The six links that have changed must give exactly one lasting record and no copy. The seventh is as before | Awaits a verdict |
-| `stale-editor-of-a-directory-leaves-no-copy`, `stale-editor-of-large-directory-leaves-no-copy` | Each part must have a lasting record at both sites, and `resolve --unread --keep both` must bring each back | Awaits a verdict |
-| `own-move-makes-needless-copy` | It demands exactly one listed copy, since nobody asks whom `mv` works for. The control demands none | Awaits a verdict |
-| `unseen-version-keeps-its-room` | The deleted scan must have a lasting record, with its bytes, and give up its room once that is dismissed. It had to when its program ended | Awaits a verdict |
-| `unread-work-leaves-no-trace` | The record must be absent from `conflicts --json`, and named in the text at its author's site. It had to be absent from the text | Awaits a verdict |
-| The simulator's `Unread` check | It takes a record that has been closed for a trace too. It now demands a lasting record after a save, and compares those with the reference's | Awaits a verdict |
-| The simulator's reference | Namesakes do not merge in `Quarantine/`, as the manual says. No seed had come to that before 1609 | Awaits a verdict |
-| The simulator's reference | A save on a forgotten version descends from its file's first version, if a record has kept that. The rules always had it so | Awaits a verdict |
-| `a_copy_that_is_deleted_unread_leaves_only_a_record…` | The one record that Bergen has left must be a lasting one | Awaits a verdict |
-| Five tests of reclaiming in the simulator's `reclaiming.rs` and `missing.rs` | They dismiss the records that their blind saves leave. Their verdicts are as they were, and a new test demands that an open record keeps its version | Awaits a verdict |
-| `a_long_replay_goes_in_slices…` | Its writer reads the file first, so that the replay has as many operations as before | Awaits a verdict |
+| `distant-deputies-leave-no-copy` | The two lists that another node renames into place must have exactly one lasting record and no copy. The other five must have one copy, as before, and now no record | A trade that the study names. The counts are now exact |
+| `stale-editor-behind-changed-link-leaves-no-copy` | The six links that have changed must give exactly one lasting record and no copy. The seventh is as before | A trade that the study names. The counts are now exact |
+| `stale-editor-of-a-directory-leaves-no-copy`, `stale-editor-of-large-directory-leaves-no-copy` | Each part must have a lasting record at both sites, and `resolve --unread --keep both` must bring each back | **Weaker, and not one of the three trades.** The study deletes this guess and rule 4 allows a record, but it names neither script. A part that was a copy in its document now comes back under the path that it was deleted from. Tightened: the first script demands the bytes after the retention. Whether a record will do here is still to be decided |
+| `own-move-makes-needless-copy` | It demands exactly one listed copy, since nobody asks whom `mv` works for. The control demands none | A trade that the study names: a listed copy |
+| `unseen-version-keeps-its-room` | The deleted scan must have a lasting record, with its bytes, and give up its room once that is dismissed. It had to when its program ended | A trade. The study names it for a copy, which would hold the room too |
+| `unread-work-leaves-no-trace` | The record must be absent from `conflicts --json`, and named in the text at its author's site. It had to be absent from the text | As strict for programs, and stricter for the author. The design demands the listing |
+| The simulator's `Unread` check | It takes a record that has been closed for a trace too. It now demands a lasting record after a save, and compares those with the reference's | Was weaker: a call could have closed the record that it owed. Tightened: a closed record counts only if it was closed before the call. Now stricter |
+| The simulator's reference | Namesakes do not merge in `Quarantine/`, as the manual says. No seed had come to that before 1609 | As strict. `docs/conflicts.md` says so |
+| The simulator's reference | A save on a forgotten version descends from its file's first version, if a record has kept that. The rules always had it so | As strict. `rules/src/forget.rs` states that rule |
+| `a_copy_that_is_deleted_unread_leaves_only_a_record…` | The one record that Bergen has left must be a lasting one | Was weaker: it allowed further passing records. Tightened to none. Now stricter |
+| Five tests of reclaiming in the simulator's `reclaiming.rs` and `missing.rs` | They dismiss the records that their blind saves leave. Their verdicts are as they were, and a new test demands that an open record keeps its version | A trade that rule 4 demands. All that they freed must still be freed |
+| `a_long_replay_goes_in_slices…` | Its writer reads the file first, so that the replay has as many operations as before | As strict |
+| `a_file_keeps_its_latest_hundred_records_open` | It demanded that the 101st record closes the first, which is a loss. As `a_file_keeps_all_its_records_open` it demands all 105 | Awaits a verdict |

@@ -489,3 +489,16 @@ A tester played 20 stories in one case-insensitive fleet of three sites with cut
 - **K40: the argument holds** for where the edit lands, since the two series of calls are the same. That the edit is never silent was not tried.
 - **A program that dies after renaming to its backup: the argument holds.** The calls are those of a user's rename, which must travel and must not be undone.
 - Not tried: `restore --by`, Samba, crashes, and raising the level in a mixed fleet.
+
+## Lasting records, at 464a5e52
+
+A tester replaced a vessel's files in some 25 ways at two sites of one node each, once each, from a shell.
+
+- **Lost with the history, and mended** (`replacement-in-steps-loses-unread-work`): `mv doc aside; cp new doc; rm aside`; `rm -r` and then `cp -r` or `mv`; a folder that is moved aside and deleted; any rename onto a name that ends like a backup's.
+- **A loss by reading, and mended:** a file's 101st record closed its first, in silence.
+- **Held:** `install`, `tar`, `ln -sf`, `cp --backup`, `truncate`, `rm` and `touch` and a later save, `cp` over a database, and 300 deletes followed by 300 saves. Records outlasted a retention of 0, also where their folder had been deleted or renamed, and `--keep both` brought each back.
+- SQLite at two sites in turn left no lasting record and no copy, with a journal and with a log.
+- **Who may dismiss:** a stranger could not. Whoever replaced a file that they could write can, without reading it, as a shared build needs. Its author is then no longer told.
+- A shell that has once written a file, and writes it again with `>` after another site has, leaves a copy. It counts as a stale editor. No other needless copy was seen.
+- **Still passing:** a file whose name goes to a directory, or is filled by another site; and `mv doc doc.bak` over a backup that another site has edited.
+- Not tried: full disks, Samba, crashes, several nodes to a site, and a mixed fleet.

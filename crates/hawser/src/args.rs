@@ -34,7 +34,7 @@ pub(crate) enum Command {
     /// Show how the site stands, or one file or directory
     Status(crate::status::Args),
     /// List the open conflicts, and the ways to settle each
-    Conflicts(Query),
+    Conflicts(crate::conflicts::List),
     /// Settle a conflict, for every site
     ///
     /// A version that is not kept stays in `hawser history`.

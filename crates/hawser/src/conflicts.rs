@@ -16,6 +16,22 @@ use crate::escape::plain;
 use crate::print;
 
 #[derive(clap::Args)]
+pub(crate) struct List {
+    #[command(flatten)]
+    query: Query,
+    /// With --json, print an object with the `conflicts`, and the records of `unread` work by folder
+    #[arg(long, requires = "json")]
+    with_unread: bool,
+}
+
+/// What `--with-unread` prints.
+#[derive(serde::Serialize)]
+struct Listing {
+    conflicts: Vec<ConflictReport>,
+    unread: Vec<UnreadFolder>,
+}
+
+#[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("which").required(true), group = clap::ArgGroup::new("how").required(true))]
 pub(crate) struct Resolve {
     /// The file or directory in conflict, or its conflict copy
@@ -56,7 +72,7 @@ enum Keep {
     Both,
 }
 
-pub(crate) fn list(args: Query) -> Result<()> {
+pub(crate) fn list(List { query: args, with_unread }: List) -> Result<()> {
     let (data, under) = match &args.path {
         Some(path) => find_path(args.node, path)?,
         None => (find(args.node)?, Vec::new()),
@@ -65,16 +81,23 @@ pub(crate) fn list(args: Query) -> Result<()> {
         Response::Conflicts(conflicts) => conflicts,
         other => return Err(unexpected(other)),
     };
-    print::either(args.json, conflicts.as_slice(), in_words)?;
-    if args.json {
-        return Ok(());
+    if args.json && !with_unread {
+        return print::either(true, conflicts.as_slice(), in_words);
     }
-    match ask(&data, Request::UnreadFolders(under)) {
-        Ok(Response::UnreadFolders(folders)) => print::either(false, folders.as_slice(), unread_in_words),
-        Ok(other) => Err(unexpected(other)),
+    let unread = match ask(&data, Request::UnreadFolders(under)) {
+        Ok(Response::UnreadFolders(folders)) => folders,
+        Ok(other) => return Err(unexpected(other)),
+        Err(error) if with_unread => return Err(error),
         // A node that has yet to be upgraded does not know the question.
-        Err(error) => Ok(writeln!(io::stderr(), "Records of unread work are left out: {error}")?),
-    }
+        Err(error) => {
+            writeln!(io::stderr(), "Records of unread work are left out: {error}")?;
+            Vec::new()
+        }
+    };
+    print::either(args.json, &Listing { conflicts, unread }, |out, listing| {
+        in_words(out, &listing.conflicts)?;
+        unread_in_words(out, &listing.unread)
+    })
 }
 
 pub(crate) fn resolve(args: Resolve) -> Result<()> {

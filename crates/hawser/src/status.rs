@@ -185,6 +185,10 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
         0 => writeln!(out, "Conflicts  none")?,
         open => writeln!(out, "Conflicts  {open} open; see `hawser conflicts`")?,
     }
+    if report.unread_records > 0 {
+        let versions = count(report.unread_records, "version");
+        writeln!(out, "Unread     {versions} replaced unread, and kept; see `hawser conflicts`")?;
+    }
     crate::retention::print(out, report)?;
     if let Some((free, all)) = report.disk_free_bytes.zip(report.disk_bytes) {
         writeln!(out, "Disk       {} free of {}, on this node", size(free), size(all))?;

@@ -1,11 +1,11 @@
-//! The node's part in `.hawser` on the mount: old versions' bytes, and the text of `status.txt`.
+//! The node's part in `.hawser` on the mount: old versions' bytes, the files of `unread`, and the text of `status.txt`.
 //!
 //! That text is for people who have only the share. Like the command line, it names only what its reader could find by listing.
 
 use std::sync::Weak;
 
 use hawser_content::Pin;
-use hawser_fs::{Errand, Steward};
+use hawser_fs::{Errand, Steward, UnreadFile};
 use hawser_model::{Content, Name};
 use hawser_tree::{Ino, View};
 use tokio::sync::watch;
@@ -40,6 +40,10 @@ impl Steward for AnnexSteward {
 
     fn status(&self, uid: u32, groups: Vec<u32>) -> Errand<String> {
         self.run(|node| async move { node.status_text(&Caller { uid, groups }).await })
+    }
+
+    fn unread(&self, uid: u32, groups: Vec<u32>) -> Errand<Vec<UnreadFile>> {
+        self.run(|node| async move { node.unread_files(&Caller { uid, groups }).await })
     }
 }
 

@@ -116,6 +116,9 @@ pub struct SiteReport {
     /// The moment shown by the last whole backup that was made on this node.
     #[serde(default, with = "Added::<5118>")]
     pub last_backup: Option<String>,
+    /// The fleet's lasting records of unread work, whoever may see them.
+    #[serde(default, with = "Added::<6404>")]
+    pub unread_records: u64,
 }
 
 /// One node of the site.

@@ -48,6 +48,7 @@ impl Node {
             incoming_files: totals.incoming_files + frozen.len() as u64,
             outgoing_bytes: totals.outgoing_bytes,
             open_conflicts: block_in_place(|| self.conflicts.by_directory(caller, &view).values().sum()),
+            unread_records: block_in_place(|| view.lasting_unread().count() as u64),
             tree_digest: totals.digest.to_string(),
             truncated_csn: log.floor().0,
             reclaiming_waits_for: block_in_place(|| crate::retention::holding_back(&rows)),

@@ -6,7 +6,8 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashSet};
 
-use hawser_model::{Level, Name, ObjectId, Seen};
+use hawser_fs::UnreadFile;
+use hawser_model::{Body, Level, Name, ObjectId, Seen};
 use hawser_tree::{Ascent, PastVersion, Plan, Resolution, Standing, Unread, View, attributed_name};
 use hawser_wan::Waiting;
 use tokio::sync::watch;
@@ -100,6 +101,22 @@ impl Node {
         }))
     }
 
+    /// The files that lasting records keep, and whose bytes the caller may have.
+    pub(crate) async fn unread_files(&self, caller: &Caller) -> Result<Vec<UnreadFile>, String> {
+        let rows = self.fresh().await?;
+        Ok(block_in_place(|| {
+            let view = rows.tree();
+            let records = view.lasting_unread().map(|it| (it, true)).collect();
+            let file = |it: Found| {
+                let Body::File(content) = it.past.version.body else { return None };
+                let path = [it.folder(usize::MAX), &[it.name_beside(&view)]].concat();
+                Some(UnreadFile { path, content, mtime: it.past.version.mtime })
+            };
+            let found = find(caller, &view, &[], records);
+            found.filter(|it| it.can_find && !it.is_back && it.past.is_readable).filter_map(file).collect()
+        }))
+    }
+
     /// Settles all of the caller's records at or under a path. To keep a version is to restore it.
     pub(crate) async fn settle_unread(
         &self,
@@ -142,12 +159,7 @@ impl Node {
                     continue;
                 }
                 Resolution::KeepCopy => Some(Restore::Version(id)),
-                Resolution::KeepBoth(None) => {
-                    let (by, name) = (it.first.version.by, &it.path[it.path.len() - 1]);
-                    // A site may have saved several in one second.
-                    let label = format!("{} {id}", site_name(&rows.tree(), by.site));
-                    Some(Restore::Beside(id, attributed_name(name, &label, by.time())))
-                }
+                Resolution::KeepBoth(None) => Some(Restore::Beside(id, it.name_beside(&rows.tree()))),
             };
             match restore {
                 Some(what) if let Err(why) = self.restore(caller, &it.path, &what, progress).await => {
@@ -209,6 +221,13 @@ impl UnreadFolder {
 }
 
 impl Found {
+    /// What its version is called beside the file. It has the id, since a site may have saved several in one second.
+    fn name_beside(&self, view: &View) -> Name {
+        let by = self.first.version.by;
+        let label = format!("{} {}", site_name(view, by.site), short_id(&self.past.version.id));
+        attributed_name(&self.path[self.path.len() - 1], &label, by.time())
+    }
+
     /// The directory that it is in, or the one above that at `depth`.
     fn folder(&self, depth: usize) -> &[Name] {
         &self.path[..depth.min(self.path.len() - 1)]
@@ -232,13 +251,16 @@ fn find<'a>(
             let trail = Spot::trail(caller, view, &path).ok()?;
             let (file, above) = trail.split_last()?;
             let can_find = above.iter().skip(under.len()).all(|dir| !dir.dirs.is_empty());
-            Some((can_find, Vec::from_iter(file.versions(caller, view))))
+            let history = Vec::from_iter(file.versions(caller, view));
+            let current = history.iter().filter(|it| it.standing == Standing::Current);
+            let current = Vec::from_iter(current.map(|it| it.version.body.clone()));
+            let saves = history.iter().zip(first_saves(&history));
+            let saves = saves.map(|(past, first)| (past.version.id, (past.clone(), first.clone())));
+            Some((can_find, current, BTreeMap::from_iter(saves)))
         });
-        let (can_find, history) = history.as_ref()?;
-        let mut saves = history.iter().zip(first_saves(history));
-        let (past, first) = saves.find(|(it, _)| it.version.id == record.version.version)?;
-        let is_back =
-            history.iter().any(|it| it.standing == Standing::Current && it.version.body == past.version.body);
+        let (can_find, current, saves) = history.as_ref()?;
+        let (past, first) = saves.get(&record.version.version)?;
+        let is_back = current.contains(&past.version.body);
         Some(Found {
             record,
             is_lasting,

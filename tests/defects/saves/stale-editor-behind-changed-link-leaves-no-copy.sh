@@ -26,7 +26,7 @@ for case in $cases; do must does cad "with open('$S/$case/current/hull', 'w') as
 settle
 for case in $cases; do
     copies=$(grep -rls ashore "$S/$case" | wc -l) records=$(kept_unread bergen-1 "$B/$case/$([ "$case" = unlinked ] && echo current || echo new)/hull" | grep -c ashore)
-    # There the editor never comes to that drawing.
+    # Through a link that has not changed, the editor never comes to that drawing.
     [ "$case" = unchanged ] && expected="1 0" || expected="0 1"
     [ "$copies $records" = "$expected" ] || lost+=" $case"
 done

@@ -30,6 +30,9 @@ os.chdir('/')"
 settle
 for way in $ways; do must grep -q ashore "$S/$way/data/part"; done
 [ "$(find "$S" -type f | wc -l)" = 8 ] || shows "there are needless copies: $(cd "$S" && find . -type f | xargs)"
+must on bergen-1 retention 0s --yes
+settle
+forget bergen skarv
 for site in bergen skarv; do
     [ "$(on $site-1 unread --all | grep -c "/part  (saved by root at skarv); kept until")" = 4 ] || shows "$site lists: $(on $site-1 unread --all)"
 done

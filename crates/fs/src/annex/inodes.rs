@@ -7,10 +7,11 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hawser_model::VersionId;
+use hawser_model::{Name, VersionId};
 use hawser_past::Former;
 use hawser_tree::Ino;
 
+use super::UnreadFile;
 use crate::{Errno, Result};
 
 /// The tree's own stay far below these.
@@ -26,6 +27,10 @@ pub(crate) enum Exhibit {
     Status { uid: u32, text: Bytes, at: hawser_model::Time },
     /// A file or directory as it was at that second.
     Former(i64, Box<Former>),
+    /// `.hawser/unread`, or the folder at this path beneath it. Each user finds their own files there.
+    UnreadFolder(Vec<Name>),
+    /// One of those, for one user.
+    UnreadFile(u32, Arc<UnreadFile>),
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -33,6 +38,7 @@ enum Identity {
     Only,
     Status(u32, Bytes),
     Former(i64, VersionId),
+    Unread(Option<u32>, Vec<Name>),
 }
 
 struct Inode {
@@ -62,6 +68,8 @@ impl Inodes {
             Exhibit::Top | Exhibit::Times => Identity::Only,
             Exhibit::Status { uid, text, .. } => Identity::Status(*uid, text.clone()),
             Exhibit::Former(second, former) => Identity::Former(*second, former.version.id),
+            Exhibit::UnreadFolder(path) => Identity::Unread(None, path.clone()),
+            Exhibit::UnreadFile(uid, file) => Identity::Unread(Some(*uid), file.path.clone()),
         };
         let key = (dir, identity);
         let ino = *self.numbers.entry(key.clone()).or_insert_with(|| {

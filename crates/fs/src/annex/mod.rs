@@ -2,15 +2,17 @@
 //!
 //! `.hawser/past/2027-01-04_10.30.00Z/` is the tree as it was then. Samba's `shadow_copy2` offers those as Previous Versions.
 //! `.hawser/status.txt` tells whoever reads it what is not yet ashore, what has conflicts and what is in use.
+//! `.hawser/unread/` has the versions that lasting records of unread work keep.
 //!
 //! Invariant: the kernel checks the rights that a thing had then. Each lookup, open and attribute here checks those that it has now.
 
 pub(crate) mod inodes;
 mod past;
+mod reports;
+mod unread;
 
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use hawser_model::{ACCESS_ACL, Attrs, Body, Content, Kind, Name, NameRules, Time};
@@ -20,12 +22,14 @@ use tokio::sync::OnceCell;
 
 use self::inodes::{Exhibit, Inodes, NUMBERS};
 use self::past::Past;
+use self::reports::Reports;
+pub use self::unread::UnreadFile;
+use self::unread::UnreadTree;
 use crate::attributes::{length_of, xattr_names_of};
 use crate::callers::process::groups_of;
 use crate::error::{Cause, broken};
 use crate::file_system::now;
 use crate::open::handles::Handles;
-use crate::recent::Recent;
 use crate::samba::REAL_NAME_XATTR;
 use crate::samba::stand_ins::with_stand_ins;
 use crate::{Caller, Errno, FileSystem, HandleId, Metadata, Result};
@@ -33,11 +37,7 @@ use crate::{Caller, Errno, FileSystem, HandleId, Metadata, Result};
 const TOP: &[u8] = b".hawser";
 const TIMES: &[u8] = b"past";
 const STATUS: &[u8] = b"status.txt";
-
-/// Samba looks a name up several times for one open, and must find the same file. So a user's status stays until they pause.
-const STATUS_PAUSE: Duration = Duration::from_millis(500);
-const STATUS_AT_MOST: Duration = Duration::from_secs(5);
-const REMEMBERED_USERS: usize = 64;
+const UNREAD: &[u8] = b"unread";
 
 /// Work that the node does for the annex.
 pub type Errand<T> = Pin<Box<dyn Future<Output = Result<T, String>> + Send>>;
@@ -48,6 +48,8 @@ pub trait Steward: Send + Sync {
     fn recall(&self, content: Content) -> Errand<hawser_content::Pin>;
     /// The text of `status.txt` for a user who is in these groups.
     fn status(&self, uid: u32, groups: Vec<u32>) -> Errand<String>;
+    /// What such a user has in `unread`.
+    fn unread(&self, uid: u32, groups: Vec<u32>) -> Errand<Vec<UnreadFile>>;
 }
 
 pub(crate) struct Annex {
@@ -55,13 +57,8 @@ pub(crate) struct Annex {
     past: Past,
     inodes: Mutex<Inodes>,
     handles: Handles<Opened>,
-    statuses: Mutex<Recent<u32, LastStatus>>,
-}
-
-struct LastStatus {
-    status: Arc<Exhibit>,
-    made: Instant,
-    found: Instant,
+    statuses: Reports<u32, Exhibit>,
+    unread: Reports<(u32, Vec<u32>), UnreadTree>,
 }
 
 pub(crate) enum Opened {
@@ -101,7 +98,8 @@ impl Annex {
             past: Past::new(site),
             inodes: Mutex::default(),
             handles: Handles::new(),
-            statuses: Recent::new(REMEMBERED_USERS).into(),
+            statuses: Reports::new(),
+            unread: Reports::new(),
         }
     }
 
@@ -118,32 +116,34 @@ impl Annex {
         match &*self.get(dir)? {
             Exhibit::Top if self.is_same(name, TIMES) => Ok(Exhibit::Times.into()),
             Exhibit::Top if self.is_same(name, STATUS) => self.status(caller).await,
+            Exhibit::Top if self.is_same(name, UNREAD) => Ok(Exhibit::UnreadFolder(Vec::new()).into()),
+            Exhibit::UnreadFolder(path) => self.unread(caller).await?.lookup(path, name).ok_or(Errno::NOENT),
             Exhibit::Times => Ok(self.past.root(caller, name).await?.into()),
             Exhibit::Former(second, dir) => Ok(self.past.lookup(caller, *second, dir, name).await?.into()),
-            Exhibit::Top | Exhibit::Status { .. } => Err(Errno::NOENT),
+            Exhibit::Top | Exhibit::Status { .. } | Exhibit::UnreadFile(..) => Err(Errno::NOENT),
         }
     }
 
     async fn status(&self, caller: Caller) -> Result<Arc<Exhibit>> {
-        if let Some(LastStatus { status, made, found }) = self.statuses.lock().get_mut(&caller.uid)
-            && found.elapsed() < STATUS_PAUSE
-            && made.elapsed() < STATUS_AT_MOST
-        {
-            *found = Instant::now();
-            return Ok(status.clone());
-        }
-        let text = self.steward()?.status(caller.uid, all_groups(caller)).await.map_err(broken)?;
-        let status = Arc::new(Exhibit::Status { uid: caller.uid, text: text.into(), at: now() });
-        self.statuses.lock().insert(
-            caller.uid,
-            LastStatus { status: status.clone(), made: Instant::now(), found: Instant::now() },
-        );
-        Ok(status)
+        let make = async {
+            let text = self.steward()?.status(caller.uid, all_groups(caller)).await.map_err(broken)?;
+            Ok(Exhibit::Status { uid: caller.uid, text: text.into(), at: now() })
+        };
+        self.statuses.get(caller.uid, make).await
+    }
+
+    async fn unread(&self, caller: Caller) -> Result<Arc<UnreadTree>> {
+        let groups = all_groups(caller);
+        let make = async {
+            let files = self.steward()?.unread(caller.uid, groups.clone()).await.map_err(broken)?;
+            Ok(UnreadTree::new(self.rules(), caller.uid, files))
+        };
+        self.unread.get((caller.uid, groups.clone()), make).await
     }
 
     /// Whether the directories in `dir` are the same for everybody, and open to them.
     pub fn is_public(&self, dir: Ino) -> bool {
-        !self.get(dir).is_ok_and(|it| it.former().is_some())
+        !self.get(dir).is_ok_and(|it| matches!(*it, Exhibit::Former(..) | Exhibit::UnreadFolder(_)))
     }
 
     pub fn forget(&self, ino: Ino, lookups: u64) {
@@ -157,7 +157,16 @@ impl Annex {
     /// A file or a directory, for reading.
     pub async fn open(&self, caller: Caller, ino: Ino) -> Result<HandleId> {
         let opened = match &*self.readable(caller, ino).await? {
-            Exhibit::Top => Opened::Names(vec![(TIMES.into(), Kind::Directory), (STATUS.into(), Kind::File)]),
+            Exhibit::Top => Opened::Names(vec![
+                (TIMES.into(), Kind::Directory),
+                (STATUS.into(), Kind::File),
+                (UNREAD.into(), Kind::Directory),
+            ]),
+            Exhibit::UnreadFolder(path) => Opened::Names(self.unread(caller).await?.list(path)),
+            Exhibit::UnreadFile(_, file) if self.unread(caller).await?.has(file) => {
+                Opened::Version(file.content, OnceCell::new())
+            }
+            Exhibit::UnreadFile(..) => return Err(Errno::NOENT),
             Exhibit::Times => Opened::Names(self.past.times(caller).await),
             Exhibit::Status { text, .. } => Opened::Text(text.clone()),
             Exhibit::Former(second, former) => match former.version.body {
@@ -225,7 +234,7 @@ impl Annex {
             return Err(Errno::OPNOTSUPP);
         }
         let found = self.find(caller, dir, name).await.map_err(|_| Errno::NODATA)?;
-        Ok([with_stand_ins(found.former().map_or(name, |it| it.place.name.as_bytes())), vec![0]].concat())
+        Ok([with_stand_ins(found.name().map_or(name, Name::as_bytes)), vec![0]].concat())
     }
 
     async fn readable(&self, caller: Caller, ino: Ino) -> Result<Arc<Exhibit>> {
@@ -255,13 +264,26 @@ impl Annex {
 }
 
 impl Exhibit {
+    /// Its name, if that comes from the tree.
+    fn name(&self) -> Option<&Name> {
+        match self {
+            Self::Former(_, it) => Some(&it.place.name),
+            Self::UnreadFolder(path) => path.last(),
+            Self::UnreadFile(_, it) => it.path.last(),
+            Self::Top | Self::Times | Self::Status { .. } => None,
+        }
+    }
+
     fn former(&self) -> Option<&hawser_past::Former> {
         if let Self::Former(_, former) = self { Some(former) } else { None }
     }
 
     fn metadata(&self, ino: Ino) -> Metadata {
         let (kind, size, time, Attrs { mode, uid, gid, .. }) = match self {
-            Self::Top | Self::Times => (Kind::Directory, 0, Time::default(), Attrs::new(0o555, 0, 0)),
+            Self::Top | Self::Times | Self::UnreadFolder(_) => {
+                (Kind::Directory, 0, Time::default(), Attrs::new(0o555, 0, 0))
+            }
+            Self::UnreadFile(uid, it) => (Kind::File, it.content.size, it.mtime, Attrs::new(0o400, *uid, 0)),
             Self::Status { uid, text, at } => {
                 (Kind::File, text.len() as u64, *at, Attrs::new(0o400, *uid, 0))
             }

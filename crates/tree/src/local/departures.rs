@@ -2,13 +2,13 @@
 //!
 //! Nothing tells the first step from a plain delete or move, and any process on any node may take it. So nobody asks who is working for
 //! whom. **A name remembers the work of another site that has left it, and whoever fills the name is judged as if that were still there:**
-//! a program that works from an earlier version leaves it as a conflict copy, and any other gives its [record](super::unread) a lasting one.
+//! a program that works from an earlier version leaves it as a conflict copy. Any other [makes its record last](super::supplanted).
 //!
 //! This memory is bounded and holds no bytes. Whatever it has forgotten still has the record that it got when it left.
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Body, Content, Level, Op, Seen, codec};
+use hawser_model::{Body, Content, Level, Seen, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
@@ -58,6 +58,11 @@ impl End {
     /// The version that the call is about to take from the name, if its caller had an earlier one.
     pub fn missed(&self) -> Option<Seen> {
         self.holder.as_ref().filter(|_| self.is_missed).map(|it| it.seen)
+    }
+
+    /// The name, unless it has a file with bytes.
+    pub fn if_vacant(&self) -> Option<At> {
+        (!self.holder.as_ref().is_some_and(has_work)).then(|| self.at.clone())
     }
 }
 
@@ -219,9 +224,8 @@ impl Tree<'_> {
             }
             let is_copied = is_new
                 && face.is_some_and(|it| self.copy_departed((uid, call), it, &now, displaced, journal));
-            let is_replaced = has_work(&now) && !is_back && !rotates_backup(call) && agent == Agent::Program;
-            if let Some(version) = departure.recorded.filter(|_| is_replaced && !is_copied) {
-                self.log(uid, self.view().opening_record(version), journal);
+            if let Some(version) = departure.recorded.filter(|_| is_copied) {
+                self.forget_routes(version);
             }
             if is_new || has_work(&now) && departure.had.is_none() {
                 self.note_departure(departure, false);
@@ -253,12 +257,6 @@ impl Tree<'_> {
         true
     }
 
-    fn log(&mut self, uid: u32, ops: Vec<Op>, journal: &mut dyn Journal) {
-        if !ops.is_empty() {
-            journal.append(self, uid, ops);
-        }
-    }
-
     /// Remembers a departure if it `stands`, and otherwise forgets it.
     fn note_departure(&mut self, departure: Departure, stands: bool) {
         let mut row = self.view().departures_beside(departure.key);
@@ -268,11 +266,11 @@ impl Tree<'_> {
     }
 }
 
-fn has_work(face: &Face) -> bool {
+pub(super) fn has_work(face: &Face) -> bool {
     face.body != Body::File(Content::EMPTY)
 }
 
-fn hash_of(value: &impl Serialize) -> u64 {
+pub(super) fn hash_of(value: &impl Serialize) -> u64 {
     u64::from_le_bytes(
         *blake3::hash(&codec::encode(value)).as_bytes().first_chunk().expect("a hash is longer"),
     )

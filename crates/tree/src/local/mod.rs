@@ -34,6 +34,7 @@ mod seal;
 pub(crate) mod sketch;
 mod stale;
 mod stall;
+mod supplanted;
 mod twins;
 mod unread;
 mod unseen;
@@ -109,6 +110,7 @@ impl Tree<'_> {
         self.keep_directories(uid, call, journal);
         self.name_heirs(uid, call, journal);
         let ends = self.ends_of(uid, call);
+        self.note_former_paths(call);
         let replaces = self.view().replaced_by(uid, call);
         let last_save = self.view().save_ended_by(uid, call).map(|(_, last)| last);
         let mut edit = Edit::new(self, uid);
@@ -122,8 +124,10 @@ impl Tree<'_> {
         edit.finish(journal);
         self.keep_strays((uid, call), strays, journal);
         replaces.zip(ino).into_iter().for_each(|(read, ino)| self.note_made_way(read, ino));
+        let vacant = Vec::from_iter(ends.iter().filter_map(|it| it.if_vacant()));
         ends.into_iter()
             .for_each(|end| self.settle_end((uid, call, agent), end, (&gone, &displaced), journal));
+        vacant.iter().for_each(|at| self.settle_routes((uid, call, agent), at, journal));
         // Sealing may have let another site's delete through, which leaves nothing to return, or an equal
         // file with an older number. The caller needs its own, which alone is sure to end its hold.
         Ok(ino.and_then(|ino| Some(Item { ino, ..self.view().stat(ino).ok()? })))

@@ -5,10 +5,11 @@
 //!
 //! - a *lasting* one if it puts other bytes there, or if what it deletes was concurrent with something. That is [replicated](UnreadRecord),
 //!   and keeps the version and its bytes until somebody closes it. So it is when `cp` overwrites a vessel's `hull.dwg`;
-//! - a *passing* one for a plain delete, which must free its room. That stays at this site, and ends with the history.
+//! - a *passing* one for a plain delete, which must free its room. That stays at this site, and ends with the history,
+//!   unless [other bytes take its place](super::supplanted).
 
 use hawser_model::{Action, Body, Content, Level, ObjectId, Op, Seen};
-use hawser_rules::{Branch, Stamp, UnreadRecord, is_backup_of};
+use hawser_rules::{Branch, Stamp, UnreadRecord, is_backup_of, split_extension};
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
@@ -22,9 +23,6 @@ use crate::{At, Basis, Call, Companion, Manner, RenameMode, Tree, View, is_lock_
 const PASSING: &[u8] = b"unread";
 /// And this those that list the objects with open lasting ones.
 const LASTING: &[u8] = b"lasting";
-
-/// Of one file. Programs at two sites may overwrite it in turns for ever, so one more closes the oldest.
-const MAX_OPEN: usize = 100;
 
 /// The record of a version that was replaced or removed unread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,13 +95,10 @@ impl View<'_> {
         record.object.as_ref()?.branches.iter().find_map(|it| it.unread_record(version.version)).copied()
     }
 
-    /// The operations that give `version` a lasting record, unless it has had one.
-    pub(super) fn opening_record(&self, version: Seen) -> Vec<Op> {
+    /// The operation that gives `version` a lasting record, unless it has had one.
+    pub(super) fn opening_record(&self, version: Seen) -> Option<Op> {
         let is_due = self.level() >= Level::LASTING_RECORDS && self.unread_record(version).is_none();
-        let Some(branch) = self.branch_of(version).filter(|_| is_due) else { return Vec::new() };
-        let oldest = branch.open_unread().next().filter(|_| branch.open_unread().count() >= MAX_OPEN);
-        let closed = oldest.and_then(|it| self.closing_record(Seen { version: it.version, ..version }));
-        closed.into_iter().chain([Op { seen: version, action: Action::Unread }]).collect()
+        (is_due && self.branch_of(version).is_some()).then_some(Op { seen: version, action: Action::Unread })
     }
 
     /// The operation that closes the lasting record of `version`, if that is open.
@@ -133,10 +128,9 @@ impl Edit<'_, '_> {
             for open in record.open_unread().filter(|it| it.content.is_some()) {
                 let is_again =
                     |is: &Face| is.seen.version != open.version && is.body.bytes_apart() == open.content;
-                let is_back = after.iter().any(is_again) && !before.iter().any(is_again);
-                ops.extend(
-                    view.closing_record(Seen { object: *id, version: open.version }).filter(|_| is_back),
-                );
+                if after.iter().any(is_again) && !before.iter().any(is_again) {
+                    ops.extend(view.closing_record(Seen { object: *id, version: open.version }));
+                }
             }
             let gone = before.into_iter().filter(|was| !after.iter().any(|is| goes_on_as(was, is)));
             left.extend(gone.filter(|was| !was.is_directory()).map(|was| (was, record.adopted)));
@@ -158,11 +152,6 @@ impl Edit<'_, '_> {
             let is_concurrent = is_side
                 || missed.contains(&was.seen)
                 || has_strayed && (is_deleted || is_replaced && !is_read);
-            let is_lasting = is_concurrent
-                || !is_read
-                    && is_replaced
-                    && view.locate(was.ino).is_none_or(|at| view.is_work(&at))
-                    && !rotates_backup(call);
             let is_own_work = was.author.site != self.by.site || has_strayed || is_side;
             let has_work = |it: &Seen| {
                 view.old_version(*it).is_none_or(|old| old.version.body != Body::File(Content::EMPTY))
@@ -170,19 +159,30 @@ impl Edit<'_, '_> {
             let work = is_own_work.then_some(was.seen).or(adopted.map(|it| it.seen).filter(has_work));
             let work =
                 work.or(is_concurrent.then_some(was.seen)).filter(|_| was.body != Body::File(Content::EMPTY));
+            let is_at_stake = agent == Agent::Program
+                && work.is_some()
+                && !is_read
+                && view.locate(was.ino).is_none_or(|at| view.is_work(&at));
+            let routes = if is_at_stake && !is_replaced { view.routes_to(was.ino) } else { Vec::new() };
+            let is_lasting = is_concurrent
+                || is_at_stake && (is_replaced && !rotates_backup(call) || view.is_supplanted(&was, &routes));
 
             if agent == Agent::Program && is_lasting {
-                ops.extend(work.into_iter().flat_map(|it| view.opening_record(it)));
+                ops.extend(work.and_then(|it| view.opening_record(it)));
             } else if agent == Agent::Command || is_read {
                 ops.extend(view.closing_record(was.seen));
             }
             if !is_read {
                 let is_noted = ops.iter().any(|op| Some(op.seen) == work && op.action == Action::Unread);
-                passing.extend(work.filter(|it| !is_noted && view.branch_of(*it).is_some()));
+                let version = work.filter(|it| !is_noted && view.branch_of(*it).is_some());
+                passing.extend(version.map(|version| (version, was.body.clone(), routes)));
                 unread.push(Gone { face: was, work });
             }
         }
-        for version in passing {
+        for (version, body, routes) in passing {
+            if !routes.is_empty() {
+                self.tree.list_routes(version, &body, routes);
+            }
             if !self.tree.has_passing_record(version) {
                 self.tree.txn.put(Table::Meta, passing_key(version), &Unread { version, by: self.by });
             }
@@ -209,8 +209,13 @@ impl Edit<'_, '_> {
 }
 
 /// Each backup replaces the last unread, whoever made that. It is as good as deleted.
+///
+/// A backup is named after its original. Any other file that is renamed to `survey.old` is a save of that.
 pub(super) fn rotates_backup(call: &Call) -> bool {
-    matches!(call, Call::Rename { from, to, .. } if is_backup_of(&from.name, &to.name))
+    let Call::Rename { from, to, .. } = call else { return false };
+    let (stem, name) = (split_extension(from.name.as_bytes()).0, to.name.as_bytes());
+    let is_named_after = name.len() > stem.len() && name[..stem.len()].eq_ignore_ascii_case(stem);
+    is_named_after && is_backup_of(&from.name, &to.name)
 }
 
 /// A backup does not count: it becomes a file of this site's own, which the next save replaces.
@@ -232,6 +237,7 @@ impl Tree<'_> {
     /// Ends the passing record of a version that leaves the history.
     pub fn forget_unread(&mut self, version: Seen) {
         if self.has_passing_record(version) {
+            self.forget_routes(version);
             self.txn.delete(Table::Meta, passing_key(version));
         }
     }
@@ -247,7 +253,7 @@ impl Tree<'_> {
         let rows = self.rows().scan(Table::Meta, prefix.as_ref(), prefix.as_ref());
         let versions = rows.map(|(_, row)| decode_row::<Unread>(Table::Meta, &row).version);
         for version in Vec::from_iter(versions.filter(|it| self.view().branch_of(*it).is_none())) {
-            self.txn.delete(Table::Meta, passing_key(version));
+            self.forget_unread(version);
         }
     }
 

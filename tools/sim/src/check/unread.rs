@@ -8,8 +8,8 @@ use super::{Checked, Promise::Unread, ensure};
 use crate::shown::Node;
 
 impl Called<'_> {
-    /// Checks the records of the site's `view` after a call that succeeded.
-    pub fn check_unread(&self, view: &View) -> Checked {
+    /// Checks the records of the site's `view` after a call that succeeded. Those of the `reviewed` versions had been closed before it.
+    pub fn check_unread(&self, view: &View, reviewed: &[Seen]) -> Checked {
         let records =
             Vec::from_iter(view.lasting_unread().chain(view.passing_unread()).map(|record| record.version));
         for version in &records {
@@ -19,12 +19,14 @@ impl Called<'_> {
             node.item.author != self.site
                 && ![Body::Directory, Body::File(Content::EMPTY)].contains(&node.item.body)
         };
+        let has_lasting_record =
+            |it: &Seen| reviewed.contains(it) || view.unread_record(*it).is_some_and(|it| it.is_open);
         // What other sites did behind a draft is not the call's doing.
         for old in self.before.nodes().filter(is_foreign_work).filter(|_| !self.unmasked) {
             let is_shown = self.after.nodes().any(|node| node.item.body == old.item.body);
             let is_accounted_for = old.members.iter().any(|it| {
                 records.contains(it)
-                    || view.unread_record(*it).is_some()
+                    || has_lasting_record(it)
                     || self.has_read(*it)
                     || view.branch_of(*it).is_none()
             });
@@ -32,9 +34,8 @@ impl Called<'_> {
             let name = old.at.as_ref().map(|at| &at.name);
             let is_saved_over = matches!(self.call, Call::Save(_))
                 && name.is_some_and(|name| !is_lock_name(name) && Companion::of(name).is_none());
-            let lasts = |it: &Seen| {
-                view.unread_record(*it).is_some() || self.has_read(*it) || view.branch_of(*it).is_none()
-            };
+            let lasts =
+                |it: &Seen| has_lasting_record(it) || self.has_read(*it) || view.branch_of(*it).is_none();
             let is_safe = is_shown || !is_saved_over || old.members.iter().any(lasts);
             ensure!(is_safe, Unread, "{:?} left no lasting record of {}", self.call, old.path);
         }

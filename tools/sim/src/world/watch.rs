@@ -82,6 +82,10 @@ impl World {
         let counted = |view: View| (view.totals().conflict_changes, view.count_conflicts());
         let conflicts = started.then(|| counted(self.view(index)));
         let listed = matches!(command, Command::Reclaim { .. }).then(|| self.view(index).conflicts());
+        let is_reviewed = |seen: &Seen| self.view(index).unread_record(*seen).is_some_and(|it| !it.is_open);
+        let members = self.shown(index).nodes().flat_map(|node| &node.members).copied();
+        let reviewed =
+            Vec::from_iter(members.filter(|it| matches!(command, Command::Call { .. }) && is_reviewed(it)));
         let may_part =
             matches!(&command, Command::Call { call, .. } if self.changes_a_groups_folder(index, call));
         self.tally.count_if(may_part, "call: rights changed on a folder of two owners");
@@ -171,7 +175,7 @@ impl World {
         self.tally.count_if(unmasked, "draft: sealing let another site's change through");
         match &command {
             Command::Call { uid, call } => {
-                self.watch_call(index, (*uid, call, now), &reply, &before, unmasked || may_part)?
+                self.watch_call(index, (*uid, call, now), &reply, (&before, &reviewed), unmasked || may_part)?
             }
             Command::NodeGone(gone) => {
                 let site = &mut self.sites[index];
@@ -310,7 +314,7 @@ impl World {
         index: SiteIndex,
         (user, call, now): (User, &Call, Time),
         reply: &Result<Reply, Refusal>,
-        before: &Tree,
+        (before, reviewed): (&Tree, &[Seen]),
         unmasked: bool,
     ) -> Checked {
         let result = match reply {
@@ -326,7 +330,7 @@ impl World {
         called.check()?;
         self.tally.count(if result.is_ok() { "call: succeeded" } else { "call: failed as POSIX says" });
         let Ok(item) = result else { return Ok(()) };
-        called.check_unread(&View::new(&site.disk.rows))?;
+        called.check_unread(&View::new(&site.disk.rows), reviewed)?;
         site.disk.holds.record(call, now, item);
         let must_wait = site.stalled.contains_key(&node_of(user)) && !site.disk.created.may_end_save(&called);
         let is_new = site.disk.created.check(

@@ -244,4 +244,5 @@ fn a_copy_that_is_deleted_unread_leaves_only_a_record_although_its_original_has_
     let story = story.at(BERGEN, &[rm(copy)]).settle().ends_with(&["f=3", "g=2"], &[]);
     let view = story.0.view(BERGEN);
     assert_eq!(view.lasting_unread().filter(|it| it.by.site == view.site()).count(), 1);
+    assert_eq!(view.passing_unread().count(), 0);
 }

@@ -312,7 +312,7 @@ fn a_version_that_was_replaced_unread_stays_until_its_record_is_closed_even_if_i
 }
 
 #[test]
-fn a_file_keeps_its_latest_hundred_records_open() {
+fn a_file_keeps_all_its_records_open() {
     let mut story = Story::after(&[write("f", "0")]).step(Step::KeepNothing);
     for turn in 1..=105 {
         story = story.at([BERGEN, SKARV][turn % 2], &[write("f", &turn.to_string())]).meet(BERGEN, SKARV);
@@ -320,6 +320,6 @@ fn a_file_keeps_its_latest_hundred_records_open() {
     let story = story.settle().forget(true);
     assert_eq!(
         (story.0.view(TERNE).lasting_unread().count(), story.rows(TERNE, Table::Versions)),
-        (100, 100)
+        (105, 105)
     );
 }
