@@ -656,3 +656,9 @@ Where a copy has become a lasting record, the verdict demands that the record is
 | Five tests of reclaiming in the simulator's `reclaiming.rs` and `missing.rs` | They dismiss the records that their blind saves leave. Their verdicts are as they were, and a new test demands that an open record keeps its version | A trade that rule 4 demands. All that they freed must still be freed |
 | `a_long_replay_goes_in_slices…` | Its writer reads the file first, so that the replay has as many operations as before | As strict |
 | `a_file_keeps_its_latest_hundred_records_open` | It demanded that the 101st record closes the first, which is a loss. As `a_file_keeps_all_its_records_open` it demands all 105 | Awaits a verdict |
+
+## Inode numbers at a rebuilt site
+
+| `rebuilt-site-forgets-stale-editor` | Only the setup. It used up inode numbers with empty files that never reached the log, which such files now do, so it could not be tried. It now uses another site's folders. It still demands that the directory's number has changed | As strict, by an independent reading |
+
+The same reader judged the new control of `retiring-drops-version-of-absent-author` an allowed trade. It no longer covers a third site that is switched off and intact.
