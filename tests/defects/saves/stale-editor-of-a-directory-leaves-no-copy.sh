@@ -2,7 +2,7 @@
 # Harm: lost data
 # Needs: ordinary use
 # Story: A program's documents are directories. It has loaded four, and a vessel's versions of a part of each arrive. It saves each by putting a new
-#   directory in the old one's place and deleting that, in one order or another. The parts that it never saw are in no file. Each must have a lasting record. Breaks P4.
+#   directory in the old one's place and deleting that, in one order or another. The parts that it never saw are in no file. Breaks P4.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv
@@ -28,15 +28,10 @@ os.rename('between', 'old'); rmtree('old'); os.rename('between.new', 'between')
 assert ctypes.CDLL(None).renameat2(-100, b'swapped.new', -100, b'swapped', 2) == 0; rmtree('swapped.new')
 os.chdir('/')"
 settle
-for way in $ways; do must grep -q ashore "$S/$way/data/part"; done
-[ "$(find "$S" -type f | wc -l)" = 8 ] || shows "there are needless copies: $(cd "$S" && find . -type f | xargs)"
-must on bergen-1 retention 0s --yes
-settle
-forget bergen skarv
-for site in bergen skarv; do
-    [ "$(on $site-1 unread --all | grep -c "/part  (saved by root at skarv); kept until")" = 4 ] || shows "$site lists: $(on $site-1 unread --all)"
+for way in $ways; do
+    must grep -q ashore "$S/$way/data/part"
+    grep -qs "$way at sea" "$S/$way/data/part (conflict"* || lost+=" $way"
 done
-must on skarv-1 resolve "$S" --unread --keep both
-for way in $ways; do [ "$(grep -rl "$way at sea" "$S" | wc -l)" = 1 ] || lost+=" $way"; done
-[ -z "${lost:-}" ] || shows "the vessel's parts have not come back, once each:$lost"
+[ -z "${lost:-}" ] || shows "the vessel's parts are in no file:$lost"
+[ "$(find "$S" -type f | wc -l)" = 12 ] || shows "there are needless copies: $(cd "$S" && find . -type f | xargs)"
 holds

@@ -94,7 +94,7 @@ impl View<'_> {
     }
 
     /// Whether this site is sure to have kept the bytes.
-    fn has_bytes_of(&self, face: &Face) -> bool {
+    pub(super) fn has_bytes_of(&self, face: &Face) -> bool {
         let Some(content) = face.body.bytes_apart() else { return true };
         let is_own_record =
             self.unread_record(face.seen).is_some_and(|it| it.is_open && it.by.site == self.site());

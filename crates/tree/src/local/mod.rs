@@ -57,7 +57,7 @@ pub(crate) use unseen::Unseen;
 
 use crate::{Basis, Call, CallError, Ino, Item, NO_NODE, Save, Tree};
 use edit::{Edit, Source};
-use unread::Agent;
+use unread::{Agent, Gone};
 
 /// Where sealed drafts go.
 pub trait Journal {
@@ -127,6 +127,9 @@ impl Tree<'_> {
         let vacant = Vec::from_iter(ends.iter().filter_map(|it| it.if_vacant()));
         ends.into_iter()
             .for_each(|end| self.settle_end((uid, call, agent), end, (&gone, &displaced), journal));
+        for Gone { missed, routes, .. } in gone {
+            missed.into_iter().for_each(|missed| self.copy_missed(missed, &routes, journal));
+        }
         vacant.iter().for_each(|at| self.settle_routes((uid, call, agent), at, journal));
         // Sealing may have let another site's delete through, which leaves nothing to return, or an equal
         // file with an older number. The caller needs its own, which alone is sure to end its hold.

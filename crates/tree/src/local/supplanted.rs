@@ -2,15 +2,18 @@
 //!
 //! Invariant: **a passing [record](super::unread) becomes lasting if other bytes are put wherever its version was found**, before or after the delete.
 //!
-//! So each is listed under its [routes](Route), for as long as it exists. Nothing here asks which program did what.
+//! So each is listed under its [routes](Route), for as long as it exists. Nothing here asks which program filled the place.
+//!
+//! If whoever deleted the version had an earlier one, it becomes a conflict copy beside their own bytes. That is how a stale editor
+//! saves a document that is a directory. Within one directory [the name](super::departures) sees to that.
 
 use hawser_model::{Body, Level, Name, Seen};
 use serde::{Deserialize, Serialize};
 
-use super::Journal;
 use super::departures::{has_work, hash_of};
 use super::save::UNLINKED_SLOTS;
 use super::unread::{Agent, rotates_backup};
+use super::{Journal, Unseen};
 use crate::shown::face::Face;
 use crate::storage::{Key, Table, decode_row, load};
 use crate::{At, Call, Ino, RenameMode, Tree, View};
@@ -44,6 +47,15 @@ struct EmptiedRoute {
     body: Body,
     /// The version that has the record.
     version: Seen,
+    missed: Option<Missed>,
+}
+
+/// A version that was deleted by a program which had an earlier one.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Missed {
+    /// The program's user.
+    pub uid: u32,
+    pub unseen: Unseen,
 }
 
 /// A path from which this site has moved a directory, or another site's file unread.
@@ -78,15 +90,15 @@ impl View<'_> {
 
     /// Whether one of the `routes` to `was` leads to other bytes by now.
     pub(super) fn is_supplanted(&self, was: &Face, routes: &[Route]) -> bool {
-        routes.iter().filter_map(|it| self.work_on(it)).any(|it| it != was.body)
+        routes.iter().filter_map(|it| self.work_on(it)).any(|it| it.body != was.body)
     }
 
-    /// The bytes that a route leads to, if there are any.
-    fn work_on(&self, Route { from, names }: &Route) -> Option<Body> {
+    /// The file that a route leads to, if that has any bytes.
+    fn work_on(&self, Route { from, names }: &Route) -> Option<Face> {
         let (name, above) = names.split_last()?;
         let dir = above.iter().try_fold(*from, |dir, name| Some(self.lookup(dir, name).ok()?.ino))?;
         let file = self.file_named(&At { dir, name: name.clone() })?;
-        has_work(file.leader()).then(|| file.leader().body.clone())
+        has_work(file.leader()).then(|| file.leader().clone())
     }
 
     /// All that share a row with those of `ino`.
@@ -129,13 +141,21 @@ impl Tree<'_> {
         }
     }
 
-    /// Lists the passing record of `version`, which has gone from `routes` as `body`.
-    pub(super) fn list_routes(&mut self, version: Seen, body: &Body, routes: Vec<Route>) {
+    /// Lists the record of `version`, which has gone from `routes` as `body`.
+    pub(super) fn list_routes(
+        &mut self,
+        version: Seen,
+        body: &Body,
+        routes: &[Route],
+        missed: &Option<Missed>,
+    ) {
         self.forget_routes(version);
-        self.put_list(Table::Meta, &key_of_version(version), &routes);
+        self.put_list(Table::Meta, &key_of_version(version), routes);
         for route in routes {
-            let key = self.view().key_of_route(&route, version);
-            self.txn.put(Table::Meta, key, &EmptiedRoute { route, body: body.clone(), version });
+            let row =
+                EmptiedRoute { route: route.clone(), body: body.clone(), version, missed: missed.clone() };
+            let key = self.view().key_of_route(route, version);
+            self.txn.put(Table::Meta, key, &row);
         }
     }
 
@@ -148,6 +168,28 @@ impl Tree<'_> {
             self.txn.delete(Table::Meta, key);
         }
         self.txn.delete(Table::Meta, key_of_version(version));
+    }
+
+    /// Gives a version that has been missed its copy, if one of its `routes` leads to the work of that user in another directory.
+    pub(super) fn copy_missed(
+        &mut self,
+        Missed { uid, unseen }: Missed,
+        routes: &[Route],
+        journal: &mut dyn Journal,
+    ) {
+        let (view, was) = (self.view(), &unseen.face);
+        let is_successor = |now: &Face| {
+            (now.author.site, now.author.uid) == (view.site(), uid)
+                && now.place.parent != was.place.parent
+                && now.body != was.body
+        };
+        let is_settled = view.unread_record(was.seen).is_some_and(|it| !it.is_open);
+        if let Some(now) = routes.iter().filter_map(|it| view.work_on(it)).find(is_successor)
+            && !is_settled
+            && view.has_bytes_of(was)
+        {
+            self.add_copy(uid, unseen, &now.place, journal);
+        }
     }
 
     /// Call it after `call`, for each of its names that had no bytes before.
@@ -165,18 +207,21 @@ impl Tree<'_> {
         if !is_filled || view.level() < Level::LASTING_RECORDS {
             return;
         }
-        let (mut settled, mut supplanted) = (Vec::new(), Vec::new());
+        let (mut settled, mut supplanted, mut to_copy) = (Vec::new(), Vec::new(), Vec::new());
         for start in view.routes_at(at).iter().map(|it| view.start_of_keys(it)) {
             for (_, row) in view.rows.scan(Table::Meta, start.as_ref(), start.as_ref()) {
-                let EmptiedRoute { route, body, version } = decode_row(Table::Meta, &row);
-                match view.work_on(&route) {
+                let EmptiedRoute { route, body, version, missed } = decode_row(Table::Meta, &row);
+                match view.work_on(&route).map(|it| it.body) {
                     None => {}
                     // What is renamed back from a backup's name may be this site's own file by then, and is still unread.
                     Some(now) if now == body && is_rename => {}
                     Some(now) if now == body || agent == Agent::Command || rotates_backup(call) => {
                         settled.push(version)
                     }
-                    Some(_) => supplanted.push(version),
+                    Some(_) => {
+                        supplanted.push(version);
+                        to_copy.extend(missed.map(|it| (it, route)));
+                    }
                 }
             }
         }
@@ -189,6 +234,7 @@ impl Tree<'_> {
                 journal.append(self, uid, ops);
             }
         }
+        to_copy.into_iter().for_each(|(missed, route)| self.copy_missed(missed, &[route], journal));
     }
 }
 

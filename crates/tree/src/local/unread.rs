@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Journal;
 use super::edit::Edit;
+use super::supplanted::{Missed, Route};
 use crate::shown::face::Face;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, decode_row};
@@ -47,6 +48,10 @@ pub(super) struct Gone {
     pub face: Face,
     /// The version whose work would go unseen: the face's own, or another site's that it was made from.
     pub work: Option<Seen>,
+    /// If the caller had an earlier version, and has put nothing in its place.
+    pub missed: Option<Missed>,
+    /// The ways by which it was found, if its place has yet to be taken.
+    pub routes: Vec<Route>,
 }
 
 impl Record {
@@ -174,14 +179,19 @@ impl Edit<'_, '_> {
             }
             if !is_read {
                 let is_noted = ops.iter().any(|op| Some(op.seen) == work && op.action == Action::Unread);
-                let version = work.filter(|it| !is_noted && view.branch_of(*it).is_some());
-                passing.extend(version.map(|version| (version, was.body.clone(), routes)));
-                unread.push(Gone { face: was, work });
+                let missed = (missed.contains(&was.seen) && is_deleted && !routes.is_empty())
+                    .then(|| Missed { uid: self.by.uid, unseen: view.unseen(was.clone()) });
+                // Routes end with the passing record, so a version that may yet get a copy has one beneath its lasting one.
+                let version =
+                    work.filter(|it| (!is_noted || missed.is_some()) && view.branch_of(*it).is_some());
+                passing.extend(version.map(|version| (version, unread.len())));
+                unread.push(Gone { face: was, work, missed, routes });
             }
         }
-        for (version, body, routes) in passing {
+        for (version, index) in passing {
+            let Gone { face, routes, missed, .. } = &unread[index];
             if !routes.is_empty() {
-                self.tree.list_routes(version, &body, routes);
+                self.tree.list_routes(version, &face.body, routes, missed);
             }
             if !self.tree.has_passing_record(version) {
                 self.tree.txn.put(Table::Meta, passing_key(version), &Unread { version, by: self.by });

@@ -314,12 +314,12 @@ fn a_version_that_was_replaced_unread_stays_until_its_record_is_closed_even_if_i
 #[test]
 fn a_file_keeps_all_its_records_open() {
     let mut story = Story::after(&[write("f", "0")]).step(Step::KeepNothing);
-    for turn in 1..=105 {
+    for turn in 1..=135 {
         story = story.at([BERGEN, SKARV][turn % 2], &[write("f", &turn.to_string())]).meet(BERGEN, SKARV);
     }
     let story = story.settle().forget(true);
     assert_eq!(
         (story.0.view(TERNE).lasting_unread().count(), story.rows(TERNE, Table::Versions)),
-        (105, 105)
+        (135, 135)
     );
 }
