@@ -70,6 +70,19 @@ At first a passing record became lasting only when the same name in the same dir
 
 A file's 101st record also closed its first, to keep its row small. A copy for each further one would bury a folder, so there is now no limit.
 
+## Documents that are directories
+
+A stale editor may save by putting a new directory in the old one's place. Without `packages.rs` that left records, and two stories demand copies.
+
+| Option | Outcome |
+|---|---|
+| Have the stories accept records | Tried, and refused: the editor is known to be stale, so it is owed a copy |
+| A copy if the process group is older than the version's arrival | Not built, for the reason above. Nor does it say where the copy belongs |
+| **The routes of `supplanted.rs`** | Chosen, at some 40 lines. A version that is deleted by a program which had an earlier one is listed with its routes. It becomes a copy once one leads to that user's work in another directory |
+
+That needs the same fact as any other copy, so `git checkout`, a build and `rsync` leave none. It watches no process, and has no limit of 1,024 parts.
+`replaced-directory-gets-only-its-own-copies` has the cases that must give no copy.
+
 ## Wrong guesses
 
 - That whoever fills a name works from the version which the call names. A new file's first save names its own empty version, and brought back what `rm` had deleted. The simulator found that at seed 0.
@@ -80,10 +93,9 @@ A file's 101st record also closed its first, to keep its row small. A copy for e
 
 - A file's records are in its row, which each save rewrites. Two sites that overwrite it in turns for ever make that slower until somebody dismisses them. They need a table of their own that is rolled back.
 - `hawser status` reads every object that has a record, and `.hawser/unread` finds all of a user's at most every five seconds. Both need an index for very many.
-- A rename of a directory looks at every passing record beneath its new path in one command.
+- A rename of a directory looks at every passing record beneath its new path in one command, and makes the copies that are due in that too.
 - Former paths are bounded: 8 in each of 16,384 rows. One that is forgotten leaves a passing record.
 - A record stays passing if its name goes to a directory or is filled by another site, or if it was made below level 5.
-- A document that is a directory gets records where it had copies, and [that change of its tests](test-changes.md#with-lasting-records) is not settled.
 - Since the merge with whole renames, and since `supplanted.rs`, only six stories have run, once each: `replacement-in-steps-loses-unread-work`, `unread-work-is-hard-to-find`, `unread-work-ends-with-the-history`,
   `concurrent-work-is-deleted-unseen`, `stale-editor-of-a-directory-leaves-no-copy` and `work-in-turns-leaves-no-copy`. They held. The counts above are from before.
   **Still to run:** `make lint`, all unit and e2e tests, the simulator with its tightened check, 20 repeats of the changed stories, the other stories about editors, backups' names and `.hawser`, and the upgrade from 0ec16ca0.

@@ -635,7 +635,6 @@ Seed 224 of the new `dry-run-differs-from-pass` was set apart as a known failure
 | Five assertions in `content/tests/store/recovery.rs` | They ask `prove` where they asked `find_damage_in`, and expect the same | Stricter: a file that is absent or unknown no longer passes for one with no damage |
 | `new-disk-in-site-of-two-never-catches-up` | It ended at the advice to recover. It now follows that, and goes on to its verdict | Stricter. It found `token-just-after-recovery-is-refused` |
 | The control of `retiring-drops-version-of-absent-author` | With Oslo switched off the retirement is now refused, so the control could not be tried. Oslo now stays within reach there. The story is unchanged | By the tester: the same trade |
-| Test | Change | Verdict |
 
 ## With lasting records
 
@@ -645,7 +644,7 @@ Where a copy has become a lasting record, the verdict demands that the record is
 |---|---|---|
 | `distant-deputies-leave-no-copy` | The two lists that another node renames into place must have exactly one lasting record and no copy. The other five must have one copy, as before, and now no record | A trade that the study names. The counts are now exact |
 | `stale-editor-behind-changed-link-leaves-no-copy` | The six links that have changed must give exactly one lasting record and no copy. The seventh is as before | A trade that the study names. The counts are now exact |
-| `stale-editor-of-a-directory-leaves-no-copy`, `stale-editor-of-large-directory-leaves-no-copy` | Each part must have a lasting record at both sites, and `resolve --unread --keep both` must bring each back | **Weaker, and not one of the three trades.** The study deletes this guess and rule 4 allows a record, but it names neither script. A part that was a copy in its document now comes back under the path that it was deleted from. Tightened: the first script demands the bytes after the retention. Whether a record will do here is still to be decided |
+| `stale-editor-of-a-directory-leaves-no-copy`, `stale-editor-of-large-directory-leaves-no-copy` | For a while they demanded a lasting record in place of each copy | Refused: weaker, and not one of the three trades. Both are as they were, and hold |
 | `own-move-makes-needless-copy` | It demands exactly one listed copy, since nobody asks whom `mv` works for. The control demands none | A trade that the study names: a listed copy |
 | `unseen-version-keeps-its-room` | The deleted scan must have a lasting record, with its bytes, and give up its room once that is dismissed. It had to when its program ended | A trade. The study names it for a copy, which would hold the room too |
 | `unread-work-leaves-no-trace` | The record must be absent from `conflicts --json`, and named in the text at its author's site. It had to be absent from the text | As strict for programs, and stricter for the author. The design demands the listing |
@@ -655,10 +654,12 @@ Where a copy has become a lasting record, the verdict demands that the record is
 | `a_copy_that_is_deleted_unread_leaves_only_a_record…` | The one record that Bergen has left must be a lasting one | Was weaker: it allowed further passing records. Tightened to none. Now stricter |
 | Five tests of reclaiming in the simulator's `reclaiming.rs` and `missing.rs` | They dismiss the records that their blind saves leave. Their verdicts are as they were, and a new test demands that an open record keeps its version | A trade that rule 4 demands. All that they freed must still be freed |
 | `a_long_replay_goes_in_slices…` | Its writer reads the file first, so that the replay has as many operations as before | As strict |
-| `a_file_keeps_its_latest_hundred_records_open` | It demanded that the 101st record closes the first, which is a loss. As `a_file_keeps_all_its_records_open` it demands all 105 | Awaits a verdict |
+| `a_file_keeps_its_latest_hundred_records_open` | It demanded that the 101st record closes the first, which is a loss. As `a_file_keeps_all_its_records_open` it demands all of them | Stricter, by a reader who did not write it. Its 105 turns stopped short of the 128 at which a row gives up closed records, so it now takes 135 |
 
 ## Inode numbers at a rebuilt site
 
+| Test | Change | Verdict |
+|---|---|---|
 | `rebuilt-site-forgets-stale-editor` | Only the setup. It used up inode numbers with empty files that never reached the log, which such files now do, so it could not be tried. It now uses another site's folders. It still demands that the directory's number has changed | As strict, by an independent reading |
 
 The same reader judged the new control of `retiring-drops-version-of-absent-author` an allowed trade. It no longer covers a third site that is switched off and intact.
