@@ -14,7 +14,10 @@ must chmod 700 "$B/private"
 settle
 program cad
 must does cad "for way in '$ways'.split(): open(f'$B/{way}/part').read()"
-for way in $ways; do must save "$S/$way/part" "$way at sea"; done
+program crew
+must does crew "for way in '$ways'.split():
+    open(f'$S/{way}/part').read()
+    with open(f'$S/{way}/part', 'w') as file: file.write(way + ' at sea\\n')"
 settle
 must does cad "from shutil import rmtree
 for way in '$ways'.split(): rmtree(f'$B/{way}')"
