@@ -315,6 +315,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [import-takes-path-from-attribute](import-takes-path-from-attribute.md): A crafted attribute in a tar stream gave its maker another user's directory
 - [import-takes-torn-file-whose-time-was-kept](import-takes-torn-file-whose-time-was-kept.md): `import` took a file that changed while it was read, if its time was put back
 - [import-widens-access-list](import-widens-access-list.md): `import` gave a file the wider of its mode and its access list
+- [incoming-fork-is-put-back](incoming-fork-is-put-back.md): A name was empty until the bytes of a fork that had been put back were here
 - [incoming-version-opens-private-bytes](incoming-version-opens-private-bytes.md): A new mode was shown on the old, private bytes
 - [incremental-backup-misses-conflict-copy](incremental-backup-misses-conflict-copy.md): A file that becomes a conflict copy keeps its change time
 - [incremental-import-corrupts-database](incremental-import-corrupts-database.md): An incremental import put the old server's log beside a newer database

@@ -25,6 +25,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use hawser_model::{Body, Content, Lamport, ObjectId, Place, Seen, VersionId};
+use hawser_rules::NoteKind;
 use hawser_rules::{Dismissal, Position};
 use serde::{Deserialize, Serialize};
 
@@ -189,7 +190,21 @@ impl Tree<'_> {
         forgotten.iter().for_each(|id| drop(changed.remove(id)));
         self.freeze_files_renamed_over_frozen(&mut changed, &forgotten);
         self.keep_for_revisions(&mut changed);
+        self.hold_back_for_forks_put_back(&changed);
         changed
+    }
+
+    /// One command may delete an incoming fork and put it back. What had the name in its stead has moved aside in between, and returns.
+    fn hold_back_for_forks_put_back(&mut self, changed: &BTreeMap<ObjectId, Vec<Face>>) {
+        let is_put_back = |it: &Branch| it.notes.iter().any(|note| note.kind == NoteKind::ReplaceMetMove);
+        for (id, was) in self.without_the_plain(changed) {
+            let old = self.view().decoded(*id);
+            if old.has_forked() && !old.is_kept_as_it_was() && old.incoming().any(is_put_back) {
+                let mut record = self.view().record(*id);
+                record.hold_back(was.clone());
+                self.store(*id, record);
+            }
+        }
     }
 
     pub(super) fn without_the_plain<'c>(
