@@ -1,11 +1,11 @@
-//! The node's part in `.hawser` on the mount: old versions' bytes, and the text of `status.txt`.
+//! The node's part in `.hawser` on the mount: old versions' bytes, the files of `unread`, and the text of `status.txt`.
 //!
 //! That text is for people who have only the share. Like the command line, it names only what its reader could find by listing.
 
 use std::sync::Weak;
 
 use hawser_content::Pin;
-use hawser_fs::{Errand, Steward};
+use hawser_fs::{Errand, Steward, UnreadFile};
 use hawser_model::{Content, Name};
 use hawser_tree::{Ino, View};
 use tokio::sync::watch;
@@ -41,11 +41,16 @@ impl Steward for AnnexSteward {
     fn status(&self, uid: u32, groups: Vec<u32>) -> Errand<String> {
         self.run(|node| async move { node.status_text(&Caller { uid, groups }).await })
     }
+
+    fn unread(&self, uid: u32, groups: Vec<u32>) -> Errand<Vec<UnreadFile>> {
+        self.run(|node| async move { node.unread_files(&Caller { uid, groups }).await })
+    }
 }
 
 impl Node {
     async fn status_text(&self, caller: &Caller) -> Result<String, String> {
         let (conflicts, notices) = (self.all_conflicts(caller).await?, self.notices(caller, &[]).await?);
+        let unread = self.unread_folders(caller, &[]).await?;
         let (contact, unsaved) = (self.wan.contact().await.unwrap_or_default(), self.unsaved().await);
         let rows = self.fresh().await?;
         Ok(block_in_place(|| {
@@ -78,6 +83,10 @@ impl Node {
             let conflicts =
                 [own, others].concat().into_iter().map(|it| format!("{}: {}", it.path, it.summary));
             lines.extend(section("Conflicts", conflicts));
+            if !unread.is_empty() {
+                let folders = unread.iter().map(|it| format!("{}: {}", it.path, it.in_words().join("; ")));
+                lines.extend(section("Folders with work that was replaced unread", folders));
+            }
             let elsewhere = Vec::from_iter(notices.iter().filter(|it| it.site != site)).into_iter();
             let elsewhere =
                 elsewhere.map(|it| format!("{}: {} at {}, since {}", it.path, it.user, it.site, it.since));
