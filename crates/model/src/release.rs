@@ -36,6 +36,8 @@ impl Level {
     pub const MERGED_MODES: Self = Self(4);
     /// Adds [`crate::Action::OnFork`].
     pub const WORD_ON_FORKS: Self = Self(4);
+    /// Adds the holds that a node's silence only suspends, and the calls that make copies of unfinished files.
+    pub const UNFINISHED_FILES: Self = Self(5);
 }
 
 /// What a program, or a whole site, can work with. It is in every greeting, so it never gains a field.

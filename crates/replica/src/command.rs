@@ -142,6 +142,10 @@ pub enum Command {
         #[serde(with = "hawser_model::Added::<5238>")]
         successors: Vec<hawser_tree::Ino>,
     },
+    /// A node does not answer, and may be dead or only paused.
+    NodeSilent(NodeId),
+    /// A node that was silent has been heard again, with its files open as they were.
+    NodeBack(NodeId),
 }
 
 /// What a command returns.
@@ -347,6 +351,8 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::CopyStrays(records) => records.iter().for_each(|record| tree.copy_strays(*record, writer)),
         Command::SyncDir { uid, dir, successors } => tree.confirm_removals(*uid, *dir, successors),
         Command::NodeGone(node) => tree.node_gone(*node, writer),
+        Command::NodeSilent(node) => tree.node_silent(*node, writer),
+        Command::NodeBack(node) => tree.node_back(*node, writer),
         Command::Locked(ino, is_locked) => tree.set_locked(*ino, *is_locked),
         Command::Land(versions) => writer.land(tree, versions),
         Command::LandDelivered(seen) => writer.land(tree, &[*seen]),

@@ -4,12 +4,12 @@
 //! deposed.
 
 use std::collections::HashMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_model::{FleetChange, NodeId};
 use hawser_replica::Command;
 use hawser_sitelog::Handling;
-use hawser_tree::DraftInfo;
+use hawser_tree::{Call, DraftInfo};
 use tokio::time::sleep;
 
 use crate::leases::tenants;
@@ -29,6 +29,9 @@ const MISSED_ROLL_CALLS: u32 = 32;
 /// A new leader calls the roll this often itself, whatever it had counted before. So many are also
 /// enough for a node that is no longer a member.
 const OWN_ROLL_CALLS: u32 = 4;
+
+/// With the time that it takes to give a node up, and to change the leader, this stays within the ten minutes that are promised.
+const SHARE_SILENT_AFTER: Duration = Duration::from_secs(300);
 
 /// A flush of content can be of many megabytes, so it may take as long as this many syncs of the log.
 const SYNCS_PER_FLUSH: u32 = 3;
@@ -92,6 +95,7 @@ impl Site {
         self.0.leading.send_replace(true);
         tokio::join!(
             self.tick_drafts(),
+            self.look_after_suspended_holds(),
             self.publish_addresses(),
             self.publish_release(),
             self.do_chores(),
@@ -140,6 +144,32 @@ impl Site {
                     missed.remove(&node);
                 }
             }
+        }
+    }
+
+    /// Lets other sites have what a node has left unfinished, once it has been silent for long or has been removed.
+    async fn look_after_suspended_holds(&self) {
+        let mut silent_since = HashMap::<NodeId, Instant>::new();
+        loop {
+            sleep(4 * ROLL_CALL).await;
+            let silent = self.view().tree().silent_writers();
+            silent_since.retain(|node, _| silent.contains(node));
+            for node in silent {
+                if self.nodes().iter().all(|it| it.member.id != node) {
+                    self.submit(Order::Replica(Command::NodeGone(node))).await;
+                } else if silent_since.entry(node).or_insert_with(Instant::now).elapsed() >= SHARE_SILENT_AFTER {
+                    self.share_files_of(node).await;
+                }
+            }
+        }
+    }
+
+    /// [Shares](Call::Share) the files that a silent node holds.
+    pub async fn share_files_of(&self, node: NodeId) {
+        let held = self.view().tree().held_by(node);
+        for ino in held {
+            // It can fail only if the file is gone, and its hold with it.
+            drop(self.call(0, Call::Share(ino)).await);
         }
     }
 

@@ -107,6 +107,7 @@ impl Order {
         match self.call()? {
             Call::Create { body, .. } => body.bytes_apart(),
             Call::Save(save) => Some(save.content),
+            Call::KeepCopy { content, .. } => Some(*content),
             _ => None,
         }
     }
@@ -237,6 +238,13 @@ pub(crate) fn life(rows: &dyn Rows, node: NodeId) -> Option<Life> {
     load(rows, Table::Host, Row::Life.key().number(node.0))
 }
 
+/// Whether the node was given up with unfinished files, and has not been heard since. Its next order gives them their names again.
+pub(crate) fn has_suspended_holds(rows: &dyn Rows, node: NodeId) -> bool {
+    life(rows, node).is_none()
+        && hawser_replica::is_started(rows)
+        && hawser_tree::View::new(rows).silent_writers().contains(&node)
+}
+
 /// Whether a program's call would take a name from another user's file in a sticky directory. The kernel has
 /// checked that for the file that it found, but another node may have put another there since.
 fn breaks_sticky_rule(rows: &dyn Rows, uid: u32, call: &Call) -> bool {
@@ -332,6 +340,12 @@ impl Executor<'_> {
 
     fn execute(&mut self, index: u64, &Stamped { by, at, stopwatch_ms, ref order, .. }: &Stamped) -> Answer {
         let stopwatch = Stopwatch { node: by, ms: stopwatch_ms };
+        if !self.skips_replica && has_suspended_holds(&self.txn, by) {
+            self.live(index, by);
+            if !matches!(order, Order::LetGo) {
+                let _ = self.run(at, &Command::NodeBack(by));
+            }
+        }
         match *order {
             Order::Fenced(fence, _) | Order::Move(fence, ..) | Order::Unsynced(Some(fence), _)
                 if losses::of(&self.txn, by).fence != fence =>
@@ -380,12 +394,14 @@ impl Executor<'_> {
                 Answer::Done
             }
             Order::LetGo => {
-                self.release(by, at);
+                self.release(by, at, Command::NodeGone);
                 locks::release(&mut self.txn, by, |family| family == Family::Overwrite);
                 losses::forget_names(&mut self.txn, by);
                 Answer::Done
             }
-            Order::GiveUp { node, era: seen } if seen == era(&self.txn) => self.release(node, at),
+            Order::GiveUp { node, era: seen } if seen == era(&self.txn) => {
+                self.release(node, at, Command::NodeSilent)
+            }
             Order::Lease(ref step) => {
                 leases::apply(&mut self.txn, index, by, step.clone());
                 Answer::Done
@@ -511,16 +527,16 @@ impl Executor<'_> {
         view.held_by(node).into_iter().filter_map(|file| Some((file, view.locate(file)?))).collect()
     }
 
-    fn release(&mut self, node: NodeId, at: Time) -> Answer {
+    fn release(&mut self, node: NodeId, at: Time, command: fn(NodeId) -> Command) -> Answer {
         if life(&self.txn, node).is_some() {
             self.txn.delete(Table::Host, Row::Life.key().number(node.0));
             voters::release(&mut self.txn, node);
             Queue::release(&mut self.txn, node);
             losses::note_release(&mut self.txn, node);
             let held = self.held_by(node);
-            let _ = self.run(at, &Command::NodeGone(node));
+            let _ = self.run(at, &command(node));
             for (file, place) in held {
-                if hawser_tree::View::new(&self.txn).stat(file).is_err() {
+                if hawser_tree::View::new(&self.txn).locate(file).is_none_or(|now| now != place) {
                     losses::note_dropped(&mut self.txn, node, file, place);
                 }
             }

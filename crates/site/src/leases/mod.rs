@@ -30,8 +30,8 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::order::Order;
-use crate::{NodeStatus, Position, Site, View, address_of, or_wait};
+use crate::order::{Order, has_suspended_holds};
+use crate::{Cargo, NodeStatus, Position, Site, View, address_of, or_wait};
 use table::{Standing, Tenancy};
 pub(crate) use table::{Step, apply, tenants};
 
@@ -113,6 +113,10 @@ impl Site {
         let _lap = self.0.stopwatch.time_request();
         self.ready().await;
         or_wait(self.0.log.barrier().await).await;
+        // Programs on this node must find their own unfinished files under their names.
+        if has_suspended_holds(&self.view(), self.node()) {
+            self.submit_and_show(Order::Nothing, Cargo::default()).await;
+        }
         self.view()
     }
 

@@ -58,7 +58,7 @@ pub enum Call {
         /// The node.
         node: NodeId,
     },
-    /// Like a release, where the last writes of a rewrite could not be saved: see [`Fate::SetAside`].
+    /// Like a release, where a program has given its writes up half-way: see [`Fate::SetAside`].
     Break {
         /// The file.
         ino: Ino,
@@ -109,6 +109,19 @@ pub enum Call {
     /// [Withholds](crate::View::is_withheld) the file's present version from all but root, and its owner if they can reach it. It is about to be
     /// opened up, and has been written over on a node that cannot save.
     Withhold(Ino),
+    /// Lets other sites have the bytes of an unfinished file, under a marked name. A log, or the copy that a silent node has left, goes under its own.
+    Share(Ino),
+    /// Keeps bytes that must not become a file's next version as a copy beside it.
+    KeepCopy {
+        /// The file's.
+        place: Place,
+        /// They are durable at this site, or go with the call.
+        content: Content,
+        /// The file's.
+        attrs: Attrs,
+        /// Where they were written.
+        node: NodeId,
+    },
 }
 
 /// What the calling process has had of the name that it is now writing: see [`Call`].
@@ -212,6 +225,11 @@ impl Save {
         }
     }
 
+    /// Whether a program has asked for it, and it has bytes. Shells close a file that they have only emptied.
+    pub(crate) fn closes_bytes(&self) -> bool {
+        !self.writing.is_unasked && self.content.size > 0
+    }
+
     /// The node whose programs wrote it, if it comes from a mount.
     pub(crate) fn node(&self) -> Option<NodeId> {
         self.held_by.or(self.synced_by)
@@ -258,9 +276,9 @@ pub struct LastSaves {
 pub struct Writing {
     /// The node made it durable of its own accord, so nobody is to wait for it as for a save.
     pub is_unasked: bool,
-    /// It is waited for all the same, since a program that has let go of the file has saved a part of it.
+    /// It is waited for all the same, since a program has closed or synced a part of it.
     pub includes_save: bool,
-    /// Its programs have said that it is whole, though descriptors of theirs may be left.
+    /// Its programs have only just closed it, so their releases are probably on the way.
     pub is_finished: bool,
     /// What becomes of it if its node dies.
     pub fate: Fate,
@@ -275,7 +293,7 @@ pub enum Fate {
     /// It is the file's next version.
     #[default]
     Sealed,
-    /// It was still growing. It is the next version all the same, with [`UNFINISHED_XATTR`].
+    /// It was new, or still growing. It becomes a copy, with [`UNFINISHED_XATTR`], beside the last whole version if it has had one.
     Unfinished,
     /// It is half of a rewrite. The last whole version keeps the name, and this becomes a conflict copy.
     /// So does what a program had closed in the meantime, if this has overwritten it.
@@ -293,8 +311,7 @@ impl Fate {
     }
 }
 
-/// A file has this attribute if it went to other sites while it was still growing, and has not been
-/// closed since. No program can list, read or set it.
+/// A file has this attribute if no program has finished it, and none has saved it since. No program can list, read or set it.
 pub const UNFINISHED_XATTR: &[u8] = b"hawser.unfinished";
 
 /// See [`Fate::Kept`].

@@ -196,6 +196,7 @@ impl Edit<'_, '_> {
         if self.records.is_empty() {
             return;
         }
+        self.remove_unneeded_shares();
         self.tree.touched.has_local_change = true;
         let joined = self.drafts();
         self.urgent |= !joined.is_disjoint(&self.follows);
@@ -493,6 +494,7 @@ impl Tree<'_> {
         self.header.last_change = None;
         self.let_go_of_unseen(&self.view().removals());
         self.forget_strays();
+        self.end_suspensions(None);
         Vec::from_iter(self.view().unread()).iter().for_each(|record| self.forget_unread(record.version));
         self.forget_repeats(|_| true);
         for (id, _) in self.view().all_drafts() {

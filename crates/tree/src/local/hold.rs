@@ -1,12 +1,15 @@
 //! The end of a hold: a file that was kept from other sites is released, or its writer has gone.
+//!
+//! Each node's state machine (`hawser-file-state`) says whether its own programs have finished. A file is finished once all nodes have said so.
 
-use hawser_model::{Lamport, NodeId, Place};
+use hawser_model::{Level, NodeId, Place};
 
-use super::edit::{Edit, Inode, SlotRef};
-use super::{Journal, Unseen};
-use crate::local::sketch::{Hold, notes};
-use crate::shown::face::{DRAFT, Face, Kept};
-use crate::{Companion, DraftId, Fate, Ino, Item, NO_NODE, Tree, UNFINISHED_XATTR, View};
+use super::Journal;
+use super::edit::{Edit, SlotRef};
+use super::unfinished::Ending;
+use crate::local::sketch::Hold;
+use crate::shown::face::{Face, Kept};
+use crate::{Companion, DraftId, Fate, Ino, Item, NO_NODE, Tree, View};
 
 impl View<'_> {
     pub(super) fn hold_on(&self, ino: Ino) -> Option<Hold> {
@@ -41,6 +44,16 @@ impl Tree<'_> {
     /// Ends the holds of a node that has died. What it had saved meets its [`Fate`]; what it had only
     /// created goes, so that no other site is shown an empty file that nobody saved. If that was to replace a file, the file stays.
     pub fn node_gone(&mut self, node: NodeId, journal: &mut dyn Journal) {
+        self.end_suspensions(Some(node));
+        self.end_holds(node, false, journal);
+    }
+
+    /// Likewise for a node that does not answer, but so that [its return](Self::node_back) can undo it.
+    pub fn node_silent(&mut self, node: NodeId, journal: &mut dyn Journal) {
+        self.end_holds(node, self.view().level() >= Level::UNFINISHED_FILES, journal);
+    }
+
+    fn end_holds(&mut self, node: NodeId, may_return: bool, journal: &mut dyn Journal) {
         self.forget_stopwatch(node);
         for id in self.view().sealable_drafts() {
             self.let_removals_stand(id);
@@ -54,6 +67,7 @@ impl Tree<'_> {
             }
             for slot in edit.slots() {
                 // No other node can finish what this one had begun.
+                let holders = Vec::from_iter(edit.slot(slot).hold.iter().flat_map(|it| it.holders.clone()));
                 let half = edit
                     .slot(slot)
                     .hold
@@ -61,7 +75,7 @@ impl Tree<'_> {
                 let Some(hold) = half.or_else(|| edit.end_hold(slot, |(holder, _)| holder == node)) else {
                     continue;
                 };
-                edit.leave_unfinished(slot, hold, node);
+                edit.leave_unfinished(slot, Hold { holders, ..hold }, node, may_return);
                 edit.urgent = true;
             }
             // The node's going is no call, and leaves the draft its date.
@@ -106,14 +120,14 @@ impl Edit<'_, '_> {
         let held: Vec<_> = held.filter(|(now, hold)| hold.holders.iter().any(|&by| ends(now, by))).collect();
         for (slot, face) in Vec::from_iter(held.iter().map(|(face, _)| (self.slot_of(face), face))) {
             self.keep_new(face.ino, false);
-            self.slot(slot).hold.iter_mut().for_each(Hold::call_saved);
             match self.slot(slot).hold.take_if(|_| is_broken_off) {
                 Some(hold) => {
                     let open_on =
                         hold.holders.iter().map(|(by, _)| *by).find(|by| ![node, NO_NODE].contains(by));
-                    self.set_aside_rewrite(slot, hold, open_on)
+                    self.set_aside(slot, &hold, open_on.map_or(Ending::GivenUp(node), Ending::NodeLost));
                 }
-                None => _ = self.end_hold(slot, |by| ends(face, by)),
+                None if self.end_hold(slot, |by| ends(face, by)).is_some() => self.unmark(slot, node),
+                None => self.slot(slot).hold.iter_mut().for_each(Hold::call_saved),
             }
             self.slot(slot).hold.iter_mut().for_each(Hold::forget_finished);
             self.slot(slot).show_log_elsewhere();
@@ -129,21 +143,18 @@ impl Edit<'_, '_> {
     }
 
     /// Deals with the content of a slot whose `hold` has just been broken off with `node`.
-    fn leave_unfinished(&mut self, slot: SlotRef, hold: Hold, node: NodeId) {
-        match hold.writing.fate {
-            Fate::Sealed if hold.saved => {}
-            Fate::Unfinished => self.mark_unfinished(slot),
-            Fate::SetAside => self.set_aside_rewrite(slot, hold, Some(node)),
-            Fate::Sealed | Fate::Dropped if !self.may_be_open_elsewhere(slot) => self.slot(slot).now = None,
-            Fate::Sealed | Fate::Dropped | Fate::Kept => {
-                self.keep_name(slot);
-                self.slot(slot).hold_for_no_node(hold);
-            }
+    fn leave_unfinished(&mut self, slot: SlotRef, hold: Hold, node: NodeId, may_return: bool) {
+        let fate = hold.writing.fate;
+        if fate == Fate::Sealed && hold.saved {
+            self.unmark(slot, node);
+        } else if fate == Fate::Kept || !fate.is_half() && self.may_be_open_elsewhere(slot) {
+            self.keep_name(slot);
+            self.slot(slot).hold_for_no_node(hold);
+        } else if fate == Fate::Dropped {
+            self.slot(slot).now = None;
+        } else if let Some(aside) = self.set_aside(slot, &hold, Ending::NodeLost(node)).filter(|_| may_return) {
+            self.suspend(node, hold, aside);
         }
-    }
-
-    fn mark_unfinished(&mut self, slot: SlotRef) {
-        self.face(slot).attrs.xattrs.insert(UNFINISHED_XATTR.into(), Vec::new());
     }
 
     /// A database is about to give up its claim. No rival may come to its name while its log lies beside that.
@@ -160,69 +171,5 @@ impl Edit<'_, '_> {
         let (place, view) = (self.face(slot).place.clone(), self.tree.view());
         view.database_of(&place)
             .is_some_and(|(kind, it)| kind != Companion::Journal && view.is_locked(it.ino))
-    }
-
-    /// The copy keeps the inode number if it may still be `open_on` a node: a handle that outlives its hold
-    /// must never add its writes to the old bytes.
-    fn set_aside_rewrite(&mut self, slot: SlotRef, hold: Hold, open_on: Option<NodeId>) {
-        let has_closed = open_on.is_none();
-        self.slot(slot).hold = Some(hold.clone());
-        let whole = self.slot(slot).public().filter(|public| hold.may_fall_back_to(public));
-        // Its writer may still run, and open the folder up in the belief that the old bytes are gone.
-        let old = self.slot(slot).being_overwritten().filter(|_| !has_closed).cloned();
-        self.first.extend(old.and_then(|old| self.tree.view().concealment(&old)));
-        self.slot(slot).hold = None;
-        if let Some(closed) = hold.overwritten_close() {
-            self.copy_last_close(slot, closed, whole.as_ref());
-        }
-        if let Some(node) = open_on {
-            let ino = self.face(slot).ino;
-            self.note_interrupted(ino, node, whole.as_ref());
-        }
-        let Some(mut whole) = whole else {
-            self.mark_unfinished(slot);
-            return self.give_name_back(slot);
-        };
-        if whole.body == self.face(slot).body {
-            return;
-        }
-        if let Some(before) = self.slot(slot).shown_before().filter(|before| before.body == whole.body) {
-            let Face { seen, author, saved_at, claim, apart, .. } = *before;
-            // A claim is to one name, and the save may have brought a conflict copy to another.
-            let claim = if before.place == whole.place { claim } else { Lamport(0) };
-            whole = Face { seen, author, saved_at, claim, apart, ..whole };
-            let begun = self.face(slot).clone();
-            self.note_undone(&begun, seen);
-        }
-        let (mut unfinished, place) = (self.take(&[slot]), whole.place.clone());
-        *(if has_closed { &mut unfinished.ino } else { &mut whole.ino }) = self.tree.header.next_ino();
-        let has_own_notes = hold.public_attrs.is_some()
-            && notes(&unfinished.attrs).any(|(name, value)| whole.attrs.xattrs.get(name) != Some(value));
-        self.slot(slot).now = Some(whole);
-        // Any other empty file is nobody's work.
-        if has_own_notes || unfinished.body.bytes_apart().is_some() {
-            self.add(place, unfinished, None);
-        }
-    }
-
-    /// Puts what was `closed` beside the file in `slot`, unless that or its last `whole` version has the same bytes.
-    fn copy_last_close(&mut self, slot: SlotRef, closed: &Unseen, whole: Option<&Face>) {
-        let (file, Face { body, mtime, .. }) = (self.face(slot).clone(), closed.face.clone());
-        if body.bytes_apart().is_some() && whole.into_iter().chain([&file]).all(|it| it.body != body) {
-            let attrs = file.attrs.no_wider_than(&self.tree.view().attrs_of_copy(closed, file.place.parent));
-            let ino = self.tree.header.next_ino();
-            self.add(file.place, Inode { ino, body, mtime, attrs, hold: None }, None);
-        }
-    }
-
-    /// A stale editor's rewrite has no whole version of its own, and took the name from one that it had not seen.
-    fn give_name_back(&mut self, slot: SlotRef) {
-        if self.face(slot).claim != DRAFT {
-            return;
-        }
-        match self.face(slot).body.bytes_apart() {
-            Some(_) => self.face(slot).claim = Lamport(0),
-            None => self.slot(slot).now = None,
-        }
     }
 }

@@ -26,17 +26,18 @@ mod repeat;
 mod replace;
 pub(crate) mod rescue;
 pub(crate) mod resolution;
-mod resume;
 mod save;
 mod seal;
+mod silence;
 pub(crate) mod sketch;
 mod stale;
 mod stall;
 mod twins;
+mod unfinished;
 mod unread;
 mod unseen;
 
-use hawser_model::Op;
+use hawser_model::{Body, Op};
 
 pub(crate) use astray::{Stray, stray_key};
 pub(crate) use confine::confined_key;
@@ -157,6 +158,15 @@ impl Edit<'_, '_> {
                 return Ok(None);
             }
             Call::Withhold(_) => return Ok(None),
+            Call::Share(ino) => {
+                self.share(*ino);
+                return Ok(None);
+            }
+            Call::KeepCopy { place, content, attrs, node } => {
+                let body = Body::File(*content);
+                namespace::require(body.is_valid() && attrs.is_valid(), CallError::Invalid)?;
+                self.keep_copy(place, body, attrs, *node).ok_or(CallError::Forgotten)?
+            }
         };
         Ok(Some(ino))
     }

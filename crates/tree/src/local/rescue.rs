@@ -10,7 +10,7 @@ use hawser_model::{
 };
 
 use crate::shown::face::Face;
-use crate::{Companion, Fate, Item, Journal, Tree, UNFINISHED_XATTR, View, attributed_name};
+use crate::{Companion, Item, Journal, Tree, View, attributed_name};
 
 type Copies = Vec<(Name, Item)>;
 
@@ -61,24 +61,15 @@ impl View<'_> {
             attrs: file.attrs.no_wider_than(attrs),
             ..file.clone()
         };
-        match hold.writing.fate {
-            Fate::Unfinished => {
-                let mut marked = file.clone();
-                marked.attrs.xattrs.insert(UNFINISHED_XATTR.into(), Vec::new());
-                Some((Some(marked), Vec::new()))
-            }
-            Fate::SetAside => {
-                let whole = slot.public().map(|face| earlier(&face, &face.attrs));
-                let closed = hold.overwritten_close().filter(|closed| closed.face.body != file.body);
-                let closed = closed.map(|it| earlier(&it.face, &self.attrs_of_copy(it, file.place.parent)));
-                let mut copies = Vec::from_iter(closed.into_iter().chain([file.clone()]));
-                copies.retain(|it| {
-                    it.body.bytes_apart().is_some() && whole.iter().all(|whole| whole.body != it.body)
-                });
-                Some((whole, self.name_as_unfinished(file, copies)?))
-            }
-            _ => None,
+        if !hold.writing.fate.is_half() {
+            return None;
         }
+        let whole = slot.public().filter(|it| hold.may_fall_back_to(it)).map(|face| earlier(&face, &face.attrs));
+        let closed = hold.overwritten_closes().filter(|closed| closed.face.body != file.body);
+        let closed = closed.map(|it| earlier(&it.face, &self.attrs_of_copy(it, file.place.parent)));
+        let mut copies = Vec::from_iter(closed.chain([file.clone()]));
+        copies.retain(|it| it.body.bytes_apart().is_some() && whole.iter().all(|whole| whole.body != it.body));
+        Some((whole, self.name_as_unfinished(file, copies)?))
     }
 
     fn name_as_unfinished(&self, file: &Item, copies: Vec<Item>) -> Option<Copies> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hawser_model::{
-    Action, AttrChange, Attrs, Body, MEMBER_XATTR, Name, ObjectId, Op, Passage, Place, Seen, SiteId, Time,
+    Action, AttrChange, Attrs, Body, Level, MEMBER_XATTR, Name, ObjectId, Op, Passage, Place, Seen, SiteId, Time,
 };
 
 use super::edit::{Edit, Inode, Source};
@@ -14,7 +14,7 @@ use crate::storage::{Key, Table, load};
 use crate::view::{Directory, Thing};
 use crate::{
     Ascent, Branch, CallError, ConflictKind, Event, Fate, Ino, LastSaves, LastShown, Manner, Note, NoteKind,
-    Overwrites, Save, View,
+    Overwrites, Save, UNFINISHED_XATTR, View,
 };
 
 /// The most bytes of extended attributes that a call may give one file.
@@ -85,20 +85,24 @@ impl Edit<'_, '_> {
         let is_only_new = present.hold.as_ref().is_some_and(Hold::replaces_nothing)
             && [&present.body, &Body::File(save.content)].iter().all(|body| body.bytes_apart().is_none())
             && self.slot(slots[0]).shown_before().is_some();
+        let overwritten = present.hold.as_ref().and_then(Hold::overwritten_close).cloned();
         let mut inode = saved(present, save);
         if let Some(hold) = inode.hold.as_mut().filter(|it| is_only_new && it.writing.fate == Fate::SetAside)
         {
             hold.writing.fate = Fate::Unfinished;
         }
         inode.attrs = with_own_changes(inode.attrs, save);
-        if let Some(hold) = inode.hold.as_mut().filter(|hold| hold.last_close == LastClose::Present)
-            && save.overwrites != Overwrites::Nothing
-            && save.writing.is_unasked
-            && save.writing.fate == Fate::SetAside
-        {
-            let closed = Face { attrs: file.attrs(), ..file.leader().clone() };
-            hold.last_close = LastClose::Overwritten(Box::new(self.tree.view().unseen(closed)));
+        if let Some(hold) = &mut inode.hold {
+            let overwrites = save.overwrites != Overwrites::Nothing && save.writing.fate == Fate::SetAside;
+            if hold.last_close == LastClose::Present && overwrites && !save.closes_bytes() {
+                let closed = Face { attrs: file.attrs(), ..file.leader().clone() };
+                hold.last_close = LastClose::Overwritten(Box::new(self.tree.view().unseen(closed)));
+            } else if save.closes_bytes() && self.tree.view().level() >= Level::UNFINISHED_FILES {
+                hold.earlier_close = overwritten.map(Box::new).or(hold.earlier_close.take());
+            }
         }
+        let is_set_aside = file.is_copy() && inode.attrs.xattrs.contains_key(UNFINISHED_XATTR);
+        let is_own = self.take_over_unfinished(file, &mut inode, save);
         let claims = save.claim && !self.tree.view().has_only_left_companions(&file.leader().place);
         let stale = self.stale_basis(&slots, &inode, save.basis.map(|basis| basis.seen));
         if save.keeps_present
@@ -116,11 +120,10 @@ impl Edit<'_, '_> {
             let dir = self.directory_of(file);
             let slots = self.slots_to_save(&dir, file);
             self.keep_both(&dir, &slots, inode, None);
-        } else if stale.is_some() || !self.resume(save, Some(file), &inode) {
-            let view = self.tree.view();
-            let is_half = view.builds_on_anothers_half(save)
-                || save.writing.is_unasked && view.interrupted_on(save.ino).is_some();
-            self.save_over(file, inode, stale, !is_half && self.may_reclaim(file, save));
+        } else if is_set_aside && is_own && !save.writing.is_unasked && self.may_reclaim(file, save) {
+            self.take_name_back(file, inode);
+        } else {
+            self.save_over(file, inode, stale, !is_set_aside && self.may_reclaim(file, save));
         }
         self.saved = Some(save.ino);
         // The log that these commits came from is about to say that nobody need wait for it.
@@ -140,11 +143,6 @@ impl Edit<'_, '_> {
         }
         require(save.ino <= view.header.last_ino, CallError::Forgotten)?;
         let (last, read) = (save.last_shown.as_deref(), save.basis.map(|basis| basis.seen));
-        if last.is_some_and(|last| self.resume(save, None, &brought_back(save.ino, last.attrs.clone(), save)))
-        {
-            return Ok(save.ino);
-        }
-        let view = self.tree.view();
         let handles = view.kept_as(save.ino).or(last.map(|last| last.seen)).map(|seen| view.reissued(seen));
         // The process may remember an earlier holder of the name, which has since moved elsewhere.
         let is_this_file = |(basis, branch): &(Seen, Branch)| {

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use hawser_model::{
-    Attrs, Barriers, Body, Lamport, Name, NameRules, NodeId, ObjectId, Seen, Time, VersionId,
+    Attrs, Barriers, Body, Lamport, Name, NameRules, NodeId, ObjectId, Place, Seen, Time, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +86,22 @@ pub(crate) struct Hold {
     /// Set if the file was created where another had just been.
     #[serde(with = "hawser_model::Added::<5239>")]
     pub predecessor: Option<Box<Predecessor>>,
+    /// What was [`LastClose::Overwritten`] when the latest close came, which need not have been the last either.
+    #[serde(with = "hawser_model::Added::<6351>")]
+    pub earlier_close: Option<Box<Unseen>>,
+    /// Set while other sites have some of its bytes under a marked name.
+    #[serde(with = "hawser_model::Added::<6352>")]
+    pub shared: Option<Box<Shared>>,
+}
+
+/// The file that has a held one's bytes [under a marked name](super::unfinished).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Shared {
+    pub ino: Ino,
+    pub name: Name,
+    pub body: Body,
+    /// Where the held file was.
+    pub of: Place,
 }
 
 /// A file that had just left the name under which a held one was created.
@@ -146,6 +162,8 @@ impl Hold {
             rewriters,
             is_log,
             predecessor: None,
+            earlier_close: None,
+            shared: None,
         }
     }
 
@@ -170,7 +188,7 @@ impl Hold {
         self.rewriters.extend(is_half.then_some(node));
         writing.includes_save |= writing.fate.is_half() && (joins_rewrite || self.writing.includes_save);
         writing.is_finished &= self.holders.iter().all(|(by, _)| *by == node);
-        let last_close = if writing.is_unasked { self.last_close } else { LastClose::Present };
+        let last_close = if save.closes_bytes() { LastClose::Present } else { self.last_close };
         Self { saved: true, writing, last_close, ..self }
     }
 
@@ -186,19 +204,25 @@ impl Hold {
         self.public.as_ref().is_some_and(|(body, _)| body.bytes_apart().is_none())
     }
 
-    /// Whether the file has been created or is growing, and no earlier version is to come back if that is broken off.
+    /// Whether the file has only been created or is growing, and no bytes of it have been overwritten.
     pub fn replaces_nothing(&self) -> bool {
         self.writing.fate == if self.saved { Fate::Unfinished } else { Fate::Sealed }
     }
 
     /// Whether the version that other sites see may have its name back if this is broken off.
     pub fn may_fall_back_to(&self, public: &Face) -> bool {
-        !self.predecessor.as_ref().is_some_and(|it| it.has_gone && it.body == public.body)
+        let has_gone = |it: &Predecessor| (it.has_gone || self.replaces_nothing()) && it.body == public.body;
+        (self.saved || !self.replaces_nothing()) && !self.predecessor.as_deref().is_some_and(has_gone)
     }
 
     /// See [`LastClose::Overwritten`].
     pub fn overwritten_close(&self) -> Option<&Unseen> {
         if let LastClose::Overwritten(closed) = &self.last_close { Some(closed) } else { None }
+    }
+
+    /// That, and the close before it.
+    pub fn overwritten_closes(&self) -> impl Iterator<Item = &Unseen> {
+        self.earlier_close.as_deref().into_iter().chain(self.overwritten_close())
     }
 
     /// A file that has only been created is to outlive its node as it is.
@@ -235,6 +259,7 @@ pub(super) fn notes(attrs: &Attrs) -> impl Iterator<Item = (&Vec<u8>, &Vec<u8>)>
 /// The attributes that a file has `now`, for the bytes that it had `earlier`. It keeps its notes, unless their owner may not read those.
 fn with_rights_of(earlier: &Attrs, now: &Attrs) -> Attrs {
     let mut attrs = now.no_wider_than(earlier);
+    notes(earlier).filter(|(name, _)| !now.xattrs.contains_key(*name)).for_each(|(name, _)| _ = attrs.xattrs.remove(name));
     if attrs.uid == 0 || [&[][..], &[now.gid]].iter().all(|groups| now.grants(attrs.uid, groups, 0o4)) {
         notes(now).for_each(|(name, value)| _ = attrs.xattrs.insert(name.clone(), value.clone()));
     }

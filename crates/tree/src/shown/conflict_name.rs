@@ -11,6 +11,8 @@ use hawser_rules::split_extension;
 
 /// With spaces, and without.
 const MARKERS: [&[u8]; 2] = [b" (conflict from ", b"_(conflict_from_"];
+/// Likewise for an [unfinished](crate::UNFINISHED_XATTR) file. Such a name is always stored, so it is never parsed.
+const UNFINISHED_MARKERS: [&[u8]; 2] = [b" (unfinished from ", b"_(unfinished_from_"];
 const TAG_DIGITS: usize = 4;
 
 /// How far below its repository a reference is looked for.
@@ -31,6 +33,7 @@ pub(crate) struct Label<'a> {
     pub line: VersionId,
     /// See [`is_among_git_references`].
     pub avoids_spaces: bool,
+    pub is_unfinished: bool,
     /// In place of [`TAG_FORMAT`].
     pub tag_format: Option<u8>,
 }
@@ -49,7 +52,8 @@ pub(crate) fn derive(rules: NameRules, wanted: &Name, label: &Label, attempt: u3
     let mut source = codec::encode(&(label.line, attempt));
     source[0] = label.tag_format.unwrap_or(TAG_FORMAT);
     let tag = digits(&source, TAG_DIGITS);
-    let (marker, gap) = if label.avoids_spaces { (MARKERS[1], '_') } else { (MARKERS[0], ' ') };
+    let markers = if label.is_unfinished { UNFINISHED_MARKERS } else { MARKERS };
+    let (marker, gap) = if label.avoids_spaces { (markers[1], '_') } else { (markers[0], ' ') };
     let label = format!("{}{gap}{}{gap}", label.site, label.time.date());
     let tail = [marker, label.as_bytes(), &tag, b")", extension].concat();
 
@@ -134,6 +138,7 @@ mod tests {
             time: Time::from_parts(1_799_058_805, 0),
             line: ObjectId::ROOT.0,
             avoids_spaces: false,
+            is_unfinished: false,
         };
         derive(rules, &Name::new(name).unwrap(), &label, 0)
     }

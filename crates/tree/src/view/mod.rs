@@ -305,7 +305,9 @@ impl<'a> View<'a> {
             | Call::Break { ino, .. }
             | Call::SetAttrs { ino, .. }
             | Call::Dismiss { ino, .. }
-            | Call::Withhold(ino) => [self.owner_of(*ino), None],
+            | Call::Withhold(ino)
+            | Call::Share(ino) => [self.owner_of(*ino), None],
+            Call::KeepCopy { .. } => [None, None],
         };
         objects
             .into_iter()

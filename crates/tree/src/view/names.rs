@@ -193,6 +193,11 @@ impl View<'_> {
 
     /// The conflict name that `face` tries after so many others.
     pub(crate) fn copy_name(&self, face: &Face, attempt: u32) -> Name {
+        self.derived_name(face, attempt, false)
+    }
+
+    /// That, or the name that marks it as unfinished.
+    pub(crate) fn derived_name(&self, face: &Face, attempt: u32, is_unfinished: bool) -> Name {
         let from = face.label();
         let site =
             self.member(from.site).map_or_else(|| from.site.to_string(), |member| member.name.to_string());
@@ -206,6 +211,7 @@ impl View<'_> {
             time: from.time(),
             line: face.line,
             avoids_spaces,
+            is_unfinished,
             tag_format: self.genesis().tag_format,
         };
         conflict_name::derive(self.header.names, &face.place.name, &label, attempt)

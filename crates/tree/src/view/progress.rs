@@ -243,7 +243,7 @@ impl View<'_> {
             let vacated =
                 slot.vacancies.iter().flat_map(|left| left.whole.iter().chain([&left.face])).cloned();
             let faces = [slot.now.clone(), slot.public(), slot.shown_before().cloned()].into_iter().flatten();
-            let closed = slot.hold.iter().filter_map(Hold::overwritten_close).map(|it| it.face.clone());
+            let closed = slot.hold.iter().flat_map(Hold::overwritten_closes).map(|it| it.face.clone());
             needs.extend(faces.chain(vacated).chain(closed).map(|face| (face.body, Need::Shown)));
         }
         needs.extend(record.frozen.iter().flatten().map(|face| (face.body.clone(), Need::Shown)));

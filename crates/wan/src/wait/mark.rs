@@ -19,7 +19,7 @@ use hawser_model::{Content, Seen, SiteId};
 use hawser_net::Lane;
 use hawser_replica::{Lacking, Vector};
 use hawser_site::Site;
-use hawser_tree::{DraftInfo, Ino, Past};
+use hawser_tree::{Call, DraftInfo, Ino, Past};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -50,6 +50,8 @@ const PACKED_FROM_BYTES: usize = 200;
 const ANSWER_LIMIT: Duration = Duration::from_secs(60);
 /// Less than [`ANSWER_LIMIT`], so that a slow bucket gives a no, and is not read over and over.
 const BUCKET_LIMIT: Duration = Duration::from_secs(50);
+/// How long a mark waits for the release of a file that has been closed.
+const SHARE_HELD_AFTER: Duration = Duration::from_secs(20);
 const FIRST_RETRY: Duration = Duration::from_secs(2);
 const LAST_RETRY: Duration = Duration::from_secs(10);
 
@@ -157,19 +159,37 @@ pub(crate) struct Marks {
 
 /// Names all that this site had saved or received when this was called.
 pub(crate) async fn take(site: &Site) -> Vector {
+    let silent = site.fresh().await.tree().silent_writers();
+    for node in silent {
+        site.share_files_of(node).await;
+    }
     // A file that was closed is saved, but it has no entry until its last handle has gone too.
-    let shared = Mutex::new(HashMap::<Ino, HashSet<_>>::new());
+    let (shared, has_shared) = (Mutex::new(HashMap::<Ino, HashSet<_>>::new()), Mutex::new(HashSet::new()));
     // A busy database's log always has more. But the second version from now was begun later, so it has all that is there now.
     let is_awaited = |&(file, _): &(Ino, _)| {
         let mut shared = shared.lock();
         let versions = shared.entry(file).or_default();
         versions.insert(site.view().tree().last_shared(file));
-        versions.len() <= 2
+        versions.len() <= 2 && !has_shared.lock().contains(&file)
     };
-    await_sealed(site, |draft| {
-        draft.timed || draft.is_stuck || draft.is_in_doubt || draft.held_saves.iter().any(is_awaited)
-    })
-    .await;
+    let is_unsealed = |draft: &DraftInfo| draft.timed || draft.is_stuck || draft.is_in_doubt;
+    let sealed = await_sealed(site, |draft| is_unsealed(draft) || draft.held_saves.iter().any(is_awaited));
+    // Its program may keep a duplicate of the descriptor for days. What it has saved then goes under a marked name.
+    let share = async {
+        loop {
+            tokio::time::sleep(SHARE_HELD_AFTER).await;
+            let drafts = site.view().tree().drafts();
+            for (file, _) in drafts.into_iter().flat_map(|draft| draft.held_saves) {
+                if site.view().tree().can_share(file) && site.call(0, Call::Share(file)).await.is_ok() {
+                    has_shared.lock().insert(file);
+                }
+            }
+        }
+    };
+    tokio::select! {
+        () = sealed => {}
+        () = share => {}
+    }
     site.view().log().held()
 }
 

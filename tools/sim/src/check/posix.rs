@@ -98,6 +98,7 @@ impl Called<'_> {
                 (file.body, file.mtime) = (Body::File(save.content), Some(save.mtime));
             }
             Call::Release { .. } | Call::Break { .. } | Call::Dismiss { .. } | Call::Withhold(_) => {}
+            Call::Share(_) | Call::KeepCopy { .. } => unreachable!("no history makes these calls"),
             Call::Unlink(at, _) | Call::RemoveDir(at) => {
                 let ino = self.holder(at)?.ok_or(CallError::NotFound)?;
                 self.removable(ino, matches!(self.call, Call::RemoveDir(_)))?;

@@ -1,0 +1,168 @@
+//! A node that is silent may only be paused, so its holds are suspended, and not ended.
+//!
+//! **Silence logs nothing, and the node's return leaves no trace of it.** Meanwhile each name shows its last finished version, under
+//! an inode number of its own: the *stand-in*. The unfinished one is [set aside](super::unfinished), and stays held. Before anything else that
+//! the node does, it takes the stand-in's place again, wherever that has been moved, and with what has been done to its attributes.
+//! If somebody has saved, removed or locked the stand-in, it stays a copy until its program saves it.
+
+use std::collections::BTreeSet;
+
+use hawser_model::{AttrChange, Attrs, NodeId, Place};
+use serde::{Deserialize, Serialize};
+
+use super::Journal;
+use super::edit::{Edit, Inode};
+use super::sketch::{Hold, LastClose};
+use super::unfinished::{SetAside, unfinished_by};
+use crate::shown::face::Face;
+use crate::storage::{Key, Table, decode_row};
+use crate::view::Thing;
+use crate::{Tree, UNFINISHED_XATTR, View};
+
+/// This begins the rows of `Table::Meta` that list suspended holds, by node and inode.
+const SUSPENDED: &[u8] = b"suspended";
+
+#[derive(Serialize, Deserialize)]
+struct Suspended {
+    node: NodeId,
+    hold: Hold,
+    /// The unfinished file, as it was under its name.
+    file: Face,
+    /// It has no copy, being empty.
+    is_hidden: bool,
+    /// A rename of it would have been a save by replacement.
+    is_new: bool,
+    stand_in: Option<Face>,
+}
+
+impl Suspended {
+    fn key(&self) -> Key {
+        Key::new().bytes(SUSPENDED).number(self.node.0).number(self.file.ino.0)
+    }
+}
+
+impl View<'_> {
+    fn suspended(&self) -> impl Iterator<Item = Suspended> {
+        self.rows.scan(Table::Meta, SUSPENDED, SUSPENDED).map(|(_, row)| decode_row(Table::Meta, &row))
+    }
+
+    /// The nodes that fell silent with unfinished files, and have been neither heard nor restarted since.
+    pub fn silent_writers(&self) -> BTreeSet<NodeId> {
+        self.suspended().map(|it| it.node).collect()
+    }
+
+    /// The file that was shown as `stand_in`, unless it has been saved or locked since. With another owner or other
+    /// privileges it counts as another file, since the writer's bytes must not gain those.
+    fn still_standing_in(&self, stand_in: &Face) -> Option<Thing> {
+        let powers = |it: &Attrs| {
+            let set_gid = (it.mode & 0o2000 != 0).then_some(it.gid);
+            (it.uid, it.mode & 0o4000, set_gid, it.xattrs.get(&b"security.capability"[..]).cloned())
+        };
+        self.thing(stand_in.ino).ok().filter(|file| {
+            (&file.leader().body, powers(&file.leader().attrs)) == (&stand_in.body, powers(&stand_in.attrs))
+                && !self.is_locked(file.ino())
+                && !self.is_being_written(file.ino())
+        })
+    }
+}
+
+impl Tree<'_> {
+    /// Resumes the holds of a node that was [silent](Self::node_silent).
+    pub fn node_back(&mut self, node: NodeId, journal: &mut dyn Journal) {
+        for suspended in self.forget_suspended(Some(node)) {
+            let mut edit = Edit::new(self, suspended.file.author.uid);
+            edit.resume(suspended);
+            edit.finish(journal);
+        }
+    }
+
+    /// Leaves what was set aside for `node`, or for any, as it is.
+    pub(super) fn end_suspensions(&mut self, node: Option<NodeId>) {
+        self.forget_suspended(node);
+    }
+
+    fn forget_suspended(&mut self, node: Option<NodeId>) -> Vec<Suspended> {
+        let all = Vec::from_iter(self.view().suspended().filter(|it| node.is_none_or(|node| node == it.node)));
+        all.iter().for_each(|it| self.txn.delete(Table::Meta, it.key()));
+        all
+    }
+}
+
+impl Edit<'_, '_> {
+    /// Notes how to undo what has just been set aside for `node`, and keeps the copy from other sites.
+    pub fn suspend(&mut self, node: NodeId, mut hold: Hold, SetAside { file, copy, stand_in }: SetAside) {
+        let shared = hold.shared.take();
+        if let Some(copy) = copy {
+            let mut silent = Hold { shared, ..Hold::new(node, file.ino, true) };
+            silent.writing.is_unasked = true;
+            self.slot(copy).hold = Some(silent);
+        }
+        // What was closed and then overwritten has got copies of its own.
+        if hold.last_close != LastClose::Present {
+            hold.last_close = LastClose::None;
+        }
+        hold.earlier_close = None;
+        let is_new = self.records.iter().flat_map(|(_, it)| &it.makers).any(|it| it.ino == file.ino);
+        let suspended = Suspended { node, hold, file, is_hidden: copy.is_none(), is_new, stand_in };
+        self.tree.txn.put(Table::Meta, suspended.key(), &suspended);
+    }
+
+    fn resume(&mut self, Suspended { node, mut hold, file, is_hidden, is_new, stand_in }: Suspended) {
+        let view = self.tree.view();
+        let copy = view.thing(file.ino).ok();
+        let place = match &copy {
+            Some(copy) => copy.original_name().filter(|_| unfinished_by(copy.leader()) == Some(node)).map(|name| Place {
+                parent: copy.leader().place.parent,
+                name: name.clone(),
+            }),
+            None => is_hidden.then(|| file.place.clone()),
+        };
+        // Somebody has renamed, removed or rewritten the copy, or removed its directory.
+        let Some((dir, place)) = place.and_then(|it| Some((view.directory_of(it.parent)?, it))) else { return };
+        let replaced = stand_in.and_then(|was| Some((view.still_standing_in(&was)?, was.attrs)));
+        let is_taken = replaced.is_none() && view.thing_named(&dir, &place.name).is_some();
+        if is_taken && copy.is_some() {
+            return;
+        }
+
+        let Face { ino, body, mtime, attrs, .. } = file;
+        let mut inode = Inode { ino, body, mtime, attrs, hold: None };
+        if let Some(copy) = &copy {
+            let slots = self.slots_to_return(&dir, copy);
+            let mark = inode.attrs.xattrs.get(UNFINISHED_XATTR).cloned();
+            inode = Inode { ino, ..self.take(&slots) };
+            _ = inode.attrs.apply(&AttrChange::Xattr { name: UNFINISHED_XATTR.into(), value: mark });
+        }
+        // Programs on other nodes have gone on with the copy, or have let go of it.
+        let since = inode.hold.take().unwrap_or(Hold { holders: Vec::new(), ..Hold::new(node, ino, true) });
+        hold.holders.retain(|(by, _)| *by == node);
+        hold.holders.extend(since.holders.into_iter().filter(|(by, _)| *by != node));
+        hold.rewriters.retain(|by| *by == node);
+        hold.rewriters.extend(since.rewriters);
+        (hold.shared, hold.public, hold.public_attrs) = (since.shared, None, None);
+
+        if let Some((replaced, attrs_then)) = replaced {
+            let (dir, Face { seen, body, mtime, attrs, .. }) = (self.directory_of(&replaced), replaced.leader().clone());
+            let slots = self.slots_to_save(&dir, &replaced);
+            self.reclaim_number(seen, ino);
+            inode.attrs = with_changes_since(&attrs_then, &attrs, &inode.attrs);
+            (hold.public, hold.public_attrs) = (Some((body, mtime)), Some(attrs));
+            self.put(&dir, &slots, &Inode { hold: Some(hold), ..inode });
+        } else {
+            let slot = self.add(place, Inode { hold: Some(hold), ..inode }, None);
+            if is_taken {
+                self.mark_as_copy(slot, node, true);
+            }
+        }
+        self.keep_new(ino, is_new);
+    }
+}
+
+/// The unfinished file's `own` attributes, with what has changed from `then` to `now`. If both have had their rights changed, the narrower hold.
+fn with_changes_since(then: &Attrs, now: &Attrs, own: &Attrs) -> Attrs {
+    let mut attrs = own.clone();
+    attrs.apply_all(&then.changes_to(now));
+    // A new group repeats no bits of the old mode, so it cannot undo what the writer has closed.
+    let now = &Attrs { gid: then.gid, ..now.clone() };
+    if [own, now].iter().any(|it| it.same_access(then)) { attrs } else { attrs.no_wider_than(own) }
+}
