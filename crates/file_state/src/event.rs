@@ -18,6 +18,8 @@ pub enum Write {
     },
     /// `O_TRUNC`, or `ftruncate` to that size.
     Truncate(u64),
+    /// It is to have at least that size.
+    Grow(u64),
     /// So many bytes, through `O_APPEND`.
     Append(u64),
     /// `write` or `fallocate`, at an offset.

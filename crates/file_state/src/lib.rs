@@ -68,7 +68,9 @@ impl FileState {
             Event::Write(handle, write, size) => self.write(now, handle, &write, size),
             Event::Refuse(handle, write, errno) => self.refuse(handle, &write, errno),
             Event::Close { handle, can_map, is_empty } => self.close(now, handle, can_map, is_empty),
-            Event::CloseFailed(handle) => self.update(handle, |it| it.has_failed |= it.is_active()),
+            Event::CloseFailed(handle) => self.update(handle, |it| {
+                (it.has_failed, it.word) = (it.is_active(), Word::None);
+            }),
             Event::Unlock(handle) => self.update(handle, |it| {
                 it.word = if it.is_held() && !it.is_staged { Word::Unlocked } else { it.word };
             }),
@@ -80,7 +82,10 @@ impl FileState {
             Event::Flush => self.request(false, false),
             Event::Hold(handle) => {
                 let writer = self.writers.entry(handle).or_default();
-                (writer.change, writer.held) = (writer.change.max(Change::Grown), Held::Half);
+                writer.held = Held::Half;
+                if writer.change == Change::Nothing {
+                    writer.change = Change::Grown;
+                }
                 self.told.get_or_insert_default();
             }
             Event::Tick { stays_here } => self.tick(now, stays_here),
@@ -185,6 +190,11 @@ impl FileState {
         self.closed_at
     }
 
+    /// Whether the program of `handle` has been told that some of its writes are not saved.
+    pub fn has_failed(&self, handle: HandleId) -> bool {
+        self.writers.get(&handle).is_some_and(|it| it.has_failed)
+    }
+
     /// Whether a release would throw staged writes away.
     pub fn has_failed_writes(&self) -> bool {
         self.writers.values().any(|it| it.has_failed && it.is_staged)
@@ -205,7 +215,7 @@ impl FileState {
     }
 
     /// What the site is to know, once all that is staged has been saved.
-    fn writing(&self, is_asked: bool) -> Writing {
+    pub fn writing(&self, is_asked: bool) -> Writing {
         let unfinished = || self.writers.values().filter(|it| it.is_unfinished());
         let fate = match unfinished().all(|it| is_asked && it.may_have_ended()) {
             true => Fate::Sealed,
@@ -252,7 +262,7 @@ impl FileState {
 
     fn refuse(&mut self, handle: HandleId, write: &Write, errno: i32) {
         // A program may do without the room that it asks for ahead. One that has emptied the file, and writes no more, has given up.
-        let is_for_room = matches!(write, Write::Truncate(_));
+        let is_for_room = matches!(write, Write::Grow(_));
         if let Some(writer) = self.writers.get_mut(&handle).filter(|it| !is_for_room || it.began_afresh()) {
             writer.refused.get_or_insert(Shortfall::new(errno)).add(write);
         }
@@ -264,7 +274,9 @@ impl FileState {
         for (_, writer) in self.writers.iter_mut().filter(|(id, it)| is_own(id, it)) {
             let is_emptied = is_empty && writer.change == Change::Overwritten;
             writer.outlives_closes |= *writer.first_closed_at.get_or_insert(now) + LAST_CLOSE_WITHIN <= now;
-            writer.word = if is_emptied { Word::ClosedEmpty } else { Word::Closed };
+            if writer.word != Word::Unlocked {
+                writer.word = if is_emptied { Word::ClosedEmpty } else { Word::Closed };
+            }
             is_staged |= writer.is_staged;
             // The children of `script > file` close it before the first has written anything.
             is_asked |= !(is_empty && writer.outlives_closes);
@@ -282,9 +294,12 @@ impl FileState {
         let own = || handles.iter().filter_map(|id| self.writers.get(id));
         let (has_offsets, patches) = (own().any(Writer::is_unfinished), own().any(Writer::patches));
         let is_shared = |it: &Writer| {
-            can_map && it.is_page || has_offsets && it.extent == Extent::Records || patches && it.keeps_records()
+            can_map && it.is_page
+                || has_offsets && it.extent == Extent::Records
+                || patches && it.keeps_records()
         };
-        let mut finished = Vec::from_iter(self.those(is_shared).filter(|id| self.refusal(*id, false).is_none()));
+        let mut finished =
+            Vec::from_iter(self.those(is_shared).filter(|id| self.refusal(*id, false).is_none()));
         finished.extend(handles);
         self.finish(Some(now), &finished);
         // It makes all writes durable, whoever has made them.
@@ -331,7 +346,11 @@ impl FileState {
         let Some(writer) = self.writers.get(&handle) else { return };
         // Other programs have built on such records, which must not be taken from under them.
         let are_built_on = writer.keeps_records() && (writer.has_partner || writer.word != Word::None);
-        if writer.is_unfinished() && !are_built_on { self.give_up(handle) } else { self.finish(Some(now), &[handle]) }
+        if writer.is_unfinished() && !are_built_on {
+            self.give_up(handle)
+        } else {
+            self.finish(Some(now), &[handle])
+        }
     }
 
     fn give_up(&mut self, handle: HandleId) {
@@ -344,7 +363,9 @@ impl FileState {
 
     fn tick(&mut self, now: Instant, stays_here: bool) {
         let is_past = |since: Option<Instant>, wait| since.is_some_and(|since| since + wait <= now);
-        self.writers.values_mut().for_each(|it| it.outlives_closes |= is_past(it.first_closed_at, LAST_CLOSE_WITHIN));
+        self.writers
+            .values_mut()
+            .for_each(|it| it.outlives_closes |= is_past(it.first_closed_at, LAST_CLOSE_WITHIN));
         let is_outlived = self.closed_at.take_if(|at| *at + LAST_CLOSE_WITHIN <= now).is_some();
         if is_outlived && self.told.is_some_and(|told| !(told.fate.is_half() && told.includes_save)) {
             self.request(false, false);
@@ -377,7 +398,9 @@ impl FileState {
         for writer in self.writers.values_mut() {
             saved(writer);
             writer.is_staged = false;
-            if writer.word == Word::Finished || !writer.is_held() {
+            let is_whole =
+                writer.word == Word::Finished || (writer.word, writer.held) == (Word::Abandoned, Held::Whole);
+            if is_whole || !writer.is_held() {
                 writer.reset();
             }
         }

@@ -32,7 +32,7 @@ impl Shortfall {
                 let joined = joined.fold(new.clone(), |all, it| all.start.min(it.start)..all.end.max(it.end));
                 self.ranges.push(joined);
             }
-            Write::Create { .. } | Write::Truncate(_) => {}
+            Write::Create { .. } | Write::Truncate(_) | Write::Grow(_) => {}
         }
     }
 
@@ -44,7 +44,7 @@ impl Shortfall {
                 let sides = |it: Range<u64>| [it.start..it.end.min(start), it.start.max(end)..it.end];
                 self.ranges = self.ranges.into_iter().flat_map(sides).filter(|it| !it.is_empty()).collect();
             }
-            Write::Create { .. } | Write::Truncate(_) => return Some(self),
+            Write::Create { .. } | Write::Truncate(_) | Write::Grow(_) => return Some(self),
         }
         (self.appended_bytes > 0 || !self.ranges.is_empty()).then_some(self)
     }

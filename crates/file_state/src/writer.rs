@@ -88,7 +88,7 @@ impl Writer {
         let change = match *write {
             Write::Create { replaces: true } => Change::Overwritten,
             Write::Append(_) => Change::Appended,
-            Write::Truncate(to) if to == size => Change::Nothing,
+            Write::Truncate(to) | Write::Grow(to @ 1..) if to == size => Change::Nothing,
             Write::Truncate(to) if to < size => Change::Overwritten,
             Write::At(ref range) | Write::Page(ref range) if range.start < size => Change::Overwritten,
             _ => Change::Grown,
@@ -121,7 +121,7 @@ impl Writer {
     pub fn note_held(&mut self) {
         if self.is_active() {
             self.held = if self.is_unfinished() { Held::Half } else { Held::Whole };
-            self.has_failed &= !self.is_staged;
+            self.has_failed &= self.word == Word::None || self.word == Word::Abandoned || !self.is_staged;
         }
     }
 

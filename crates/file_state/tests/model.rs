@@ -5,7 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-use hawser_file_state::{Action, Event, FileState, HandleId, LAST_CLOSE_WITHIN, SAVE_AFTER, SHARE_AFTER, Write};
+use hawser_file_state::{
+    Action, Event, FileState, HandleId, LAST_CLOSE_WITHIN, SAVE_AFTER, SHARE_AFTER, Write,
+};
 use hawser_tree::Writing;
 
 const LONGEST: usize = 6;
@@ -152,7 +154,8 @@ impl Model {
     }
 
     fn halves(&self, version: usize) -> impl Iterator<Item = &Pending> {
-        let is_in = move |it: &Pending| it.version <= version && it.wiped_in.is_none_or(|wiped| wiped > version);
+        let is_in =
+            move |it: &Pending| it.version <= version && it.wiped_in.is_none_or(|wiped| wiped > version);
         self.pending.iter().filter(move |it| it.needs_more() && is_in(it))
     }
 
@@ -185,7 +188,9 @@ impl Both {
         match call {
             Call::Edit(by, edit) => {
                 let (spares_other, was_empty) = (model.has_emptied(1 - by), model.size == 0);
-                for it in model.pending.iter_mut().filter(|it| edit == Edit::Empty && it.by != by && !spares_other) {
+                for it in
+                    model.pending.iter_mut().filter(|it| edit == Edit::Empty && it.by != by && !spares_other)
+                {
                     it.wiped_in.get_or_insert(model.written + 1);
                 }
                 // A handle that has only given an empty file a length, and appends the first bytes, keeps a log.
@@ -200,7 +205,10 @@ impl Both {
                     Edit::Append => model.size + 2,
                     Edit::Patch => model.size.max(2),
                 };
-                check((node.durable, node.finished) == (before.durable, before.finished), "a write has saved");
+                check(
+                    (node.durable, node.finished) == (before.durable, before.finished),
+                    "a write has saved",
+                );
             }
             Call::Close(by) | Call::Sync(by) | Call::End(by) => {
                 let last = model.of(by).map(|it| it.version).max();
@@ -213,13 +221,21 @@ impl Both {
                 has_vouched = !matches!(call, Call::Close(_)) && last.is_some();
                 let shares = matches!(call, Call::Sync(_)) && model.of(by).any(Pending::needs_more);
                 let is_shared = shares && !model.has_emptied(1 - by);
-                model.pending.retain(|it| it.wiped_in.is_some() || !(has_vouched && it.by == by || is_shared));
-                check(!matches!(call, Call::Sync(_)) || node.durable == model.written, "a sync has left writes");
+                model
+                    .pending
+                    .retain(|it| it.wiped_in.is_some() || !(has_vouched && it.by == by || is_shared));
+                check(
+                    !matches!(call, Call::Sync(_)) || node.durable == model.written,
+                    "a sync has left writes",
+                );
             }
             Call::Abandon(by) => {
                 let is_half = model.of(by).any(Pending::needs_more);
                 check(is_half || !node.is_broken_off, "a handle with no half has broken the file off");
-                check(!is_half || node.is_broken_off || model.keeps_records(by), "an abandoned rewrite stands");
+                check(
+                    !is_half || node.is_broken_off || model.keeps_records(by),
+                    "an abandoned rewrite stands",
+                );
                 check(model.of(by).all(|it| it.version <= node.durable), "abandoned writes are lost");
                 if node.is_broken_off {
                     return check(node.finished == before.finished, "what was broken off is finished");
@@ -245,7 +261,10 @@ impl Both {
         // The node crashes here.
         if node.hold.is_some_and(|hold| !hold.fate.is_half()) {
             let mut halves = model.halves(node.durable);
-            check(halves.all(|it| model.just_closed[it.by] >= Some(it.version)), "a crash would give a half the name");
+            check(
+                halves.all(|it| model.just_closed[it.by] >= Some(it.version)),
+                "a crash would give a half the name",
+            );
         }
         if let Some((_, age)) = model.saved {
             let is_awaited = node.hold.is_some_and(|hold| !hold.is_unasked || hold.includes_save);
@@ -283,8 +302,11 @@ fn every_short_sequence_of_calls_by_two_handles_keeps_the_rules() {
     };
     let mut tried = 0;
     // The handles are alike, and nothing matters before the first write.
-    for (size, edit) in [0, 4].into_iter().flat_map(|size| [Edit::Empty, Edit::Append, Edit::Patch].map(|it| (size, it))) {
-        let mut both = Both { node: node.clone(), model: Model { size, ..Model::default() }, history: Vec::new() };
+    for (size, edit) in
+        [0, 4].into_iter().flat_map(|size| [Edit::Empty, Edit::Append, Edit::Patch].map(|it| (size, it)))
+    {
+        let mut both =
+            Both { node: node.clone(), model: Model { size, ..Model::default() }, history: Vec::new() };
         both.call(Call::Edit(0, edit));
         tried += both.explore(&calls());
     }

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use hawser_content::Space;
 use hawser_model::Time;
-use hawser_site::{Change, Fence, Position, Site, View};
+use hawser_site::{Change, Position, Site, View};
 use hawser_tree::{At, Event, Ino, Item};
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
@@ -30,7 +30,6 @@ use crate::names::listing::{DirHandle, ListingMemory};
 use crate::names::nameless::Nameless;
 use crate::names::respelling::LastLookups;
 use crate::open::autosave::autosave;
-use crate::open::comeback::watch_for_comeback;
 use crate::open::file::OpenFile;
 use crate::open::handles::{Handle, Handles};
 use crate::open::own_side::Runs;
@@ -90,8 +89,6 @@ pub(crate) struct Shared {
     pub editors: Mutex<Editors>,
     pub links: Mutex<Links>,
     pub writers: Mutex<Writers>,
-    /// How often this node had lost something when it last [took up its rewrites](crate::open::comeback).
-    pub taken_up_at: Mutex<Fence>,
     pub last_lookups: Mutex<LastLookups>,
     pub searches: Mutex<Searches>,
     pub documents: Mutex<Documents>,
@@ -160,7 +157,6 @@ impl FileSystem {
             handles: Handles::new(),
             dir_handles: Handles::new(),
             writers: Mutex::new(Writers::new()),
-            taken_up_at: Mutex::default(),
             listings: ListingMemory::default(),
             indexes: IndexMemory::default(),
             last_lookups: Mutex::new(LastLookups::new()),
@@ -180,7 +176,6 @@ impl FileSystem {
             found: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
             _tasks: {
                 tasks.spawn(autosave(shared.clone()));
-                tasks.spawn(watch_for_comeback(shared.clone()));
                 tasks.spawn(clear_up_after_dead_nodes(shared.clone()));
                 tasks.spawn(lock_mappings(shared.clone()));
                 tasks

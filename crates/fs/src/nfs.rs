@@ -3,14 +3,10 @@
 //! Invariant: it gets nothing that the mount would refuse to somebody whom the mode admits. So a drawing of mode 644, whose
 //! access list shuts Ola out, is closed to all workstations.
 
-use std::sync::Arc;
-
 use hawser_model::ACCESS_ACL;
 use hawser_tree::Ino;
 
 use crate::callers::process::Process;
-use crate::open::file::State;
-use crate::open::handles::Handle;
 use crate::{Caller, Errno, FileSystem, Result};
 
 pub(crate) const READ: u16 = 0o4;
@@ -21,25 +17,6 @@ impl FileSystem {
     /// When it makes, moves or removes a name it acts as the user, whom the kernel then judges.
     pub(crate) fn acts_for_workstations(&self, caller: Caller) -> bool {
         caller.uid == 0 && self.0.threads.process_of(caller.thread).is_some_and(Process::is_nfs_server)
-    }
-
-    /// If a workstation's commit would finish what other users are half-way through, the handles that it does speak for.
-    /// The server is one process for all of them, but writes and commits as each.
-    pub(crate) fn committed_part(
-        &self,
-        syncer: &Handle,
-        user: u32,
-        state: &State,
-    ) -> Option<Vec<Arc<Handle>>> {
-        if !syncer.process.is_some_and(Process::is_nfs_server) || state.database.is_some() {
-            return None;
-        }
-        let writers = state.unfinished_writers().filter_map(|id| self.0.handles.get(id).ok());
-        let (own, others): (Vec<_>, Vec<_>) = writers.partition(|it| it.writer().uid == user);
-        let speaks_for_all = others
-            .iter()
-            .all(|other| own.iter().any(|own| state.progress.speaks_for(own.id, false, other.id)));
-        (!speaks_for_all).then_some(own)
     }
 
     /// Before a file is opened, or a directory read. A handle comes by no path, so the directories above it are checked too.

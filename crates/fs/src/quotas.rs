@@ -31,7 +31,7 @@ impl FileSystem {
         let open = Arc::downgrade(&handle.file);
         let admitted = site.admit_growth(&state.item, size, open).await.map_err(Cause::errno);
         if let (Err(error), Edit::Grow(_)) = (admitted, edit) {
-            state.progress.note_no_room(handle.id, error);
+            state.note_refusal(handle.id, edit, error);
         }
         admitted
     }

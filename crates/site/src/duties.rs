@@ -157,7 +157,9 @@ impl Site {
             for node in silent {
                 if self.nodes().iter().all(|it| it.member.id != node) {
                     self.submit(Order::Replica(Command::NodeGone(node))).await;
-                } else if silent_since.entry(node).or_insert_with(Instant::now).elapsed() >= SHARE_SILENT_AFTER {
+                } else if silent_since.entry(node).or_insert_with(Instant::now).elapsed()
+                    >= SHARE_SILENT_AFTER
+                {
                     self.share_files_of(node).await;
                 }
             }

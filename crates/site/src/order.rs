@@ -340,7 +340,9 @@ impl Executor<'_> {
 
     fn execute(&mut self, index: u64, &Stamped { by, at, stopwatch_ms, ref order, .. }: &Stamped) -> Answer {
         let stopwatch = Stopwatch { node: by, ms: stopwatch_ms };
-        if !self.skips_replica && has_suspended_holds(&self.txn, by) {
+        // A node that starts gives up its lease, before or after it lets go of its files.
+        let may_be_starting = matches!(order, Order::Lease(leases::Step::Leave));
+        if !self.skips_replica && !may_be_starting && has_suspended_holds(&self.txn, by) {
             self.live(index, by);
             if !matches!(order, Order::LetGo) {
                 let _ = self.run(at, &Command::NodeBack(by));

@@ -8,13 +8,13 @@ use hawser_model::{ACCESS_ACL, Acl, AttrChange, Attrs, Body, DEFAULT_ACL, Kind, 
 use hawser_site::{Family, Lock, Mode, View};
 use hawser_tree::{Call, CallError, Ino, Item};
 
+use crate::callers::inquiry::DESCRIPTORS_KNOWN_WITHIN;
 use crate::callers::inquiry::Inquiry;
 use crate::callers::process::Process;
 use crate::editors::{Editor, Tie};
 use crate::error::Cause;
 use crate::file_system::now;
 use crate::locks::lost::Program;
-use crate::open::closing::DESCRIPTORS_KNOWN_WITHIN;
 use crate::open::file::OpenFile;
 use crate::samba::REAL_NAME_XATTR;
 use crate::samba::streams::is_of_stream;

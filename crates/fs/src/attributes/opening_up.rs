@@ -13,7 +13,6 @@ use hawser_tree::{At, Call, Ino, Item, Reader};
 use crate::callers::process::groups_of;
 use crate::error::Cause;
 use crate::open::file::{OpenFile, State};
-use crate::open::progress::Change;
 use crate::{Caller, Errno, FileSystem, Result};
 
 const READABLE_TO_ALL: u16 = 0o044;
@@ -132,7 +131,7 @@ impl FileSystem {
                 continue;
             }
             self.collect_mapped_pages(&file).await;
-            if file.state.lock().await.progress.change() == Change::Rewritten {
+            if file.state.lock().await.progress.is_overwritten() {
                 self.save_if_written(&file, &file.turn.lock().await).await?;
             }
         }

@@ -2,6 +2,8 @@
 //!
 //! That node faces the network, so no answer has any of a program's bytes or addresses.
 
+use std::time::Duration;
+
 use hawser_model::{NameRules, codec};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -11,13 +13,15 @@ use crate::callers::connections::{Socket, connection};
 use crate::callers::outputs::{has_mapped, outputs};
 use crate::callers::paths::purpose_of_lookup;
 use crate::callers::process::{
-    family_has_open, has_open, is_closing, is_output_or_mapped, is_reading_link, is_shell_or_flock,
-    mapped_for_writing, may_create, open_inodes,
+    has_open, is_reading_link, is_shell_or_flock, mapped_for_writing, may_create, open_inodes,
 };
-use crate::file_system::Shared;
+use crate::file_system::{FileSystem, Shared};
 use crate::gate::Device;
 use crate::names::respelling::is_respelling;
 use crate::open::appends::WriteCall;
+
+/// How long a call waits to learn which descriptors a process has.
+pub(crate) const DESCRIPTORS_KNOWN_WITHIN: Duration = Duration::from_secs(1);
 
 /// Each is named after the function that answers it.
 #[derive(Serialize, Deserialize)]
@@ -27,9 +31,6 @@ pub(crate) enum Inquiry {
     CachedSize { pid: u32, device: Device, inode: u64 },
     MappedForWriting { pid: u32, device: Device },
     HasOpen { pid: u32, device: Device, inode: u64 },
-    FamilyHasOpen { pid: u32, device: Device, inode: u64 },
-    IsOutputOrMapped { device: Device, inode: u64, could_be_mapped: bool },
-    IsClosing { thread: u32 },
     IsReadingLink { thread: u32 },
     OpenInodes { pid: u32, device: Device, unused: Vec<u8> },
     IsShellOrFlock { thread: u32 },
@@ -50,19 +51,22 @@ impl Inquiry {
             Self::CachedSize { pid, device, inode } => codec::encode(&cached_size(pid, device, inode)),
             Self::MappedForWriting { pid, device } => codec::encode(&mapped_for_writing(pid, device)),
             Self::HasOpen { pid, device, inode } => codec::encode(&has_open(pid, device, inode)),
-            Self::FamilyHasOpen { pid, device, inode } => codec::encode(&family_has_open(pid, device, inode)),
-            Self::IsOutputOrMapped { device, inode, could_be_mapped } => {
-                codec::encode(&is_output_or_mapped(device, inode, could_be_mapped))
-            }
             Self::IsShellOrFlock { thread } => codec::encode(&is_shell_or_flock(thread)),
             Self::MayCreate { thread } => codec::encode(&may_create(thread)),
             Self::Outputs { pid, thread, device } => codec::encode(&outputs(pid, thread, device)),
             Self::HasMapped { pid, device, inode } => codec::encode(&has_mapped(pid, device, inode)),
             Self::Connection { pid, known } => codec::encode(&connection(pid, known)),
-            Self::IsClosing { thread } => codec::encode(&is_closing(thread)),
             Self::IsReadingLink { thread } => codec::encode(&is_reading_link(thread)),
             Self::OpenInodes { pid, device, .. } => codec::encode(&open_inodes(pid, device)),
         }
+    }
+}
+
+impl FileSystem {
+    /// `None` if the process is hidden, or the answer takes longer than `limit`.
+    pub(crate) async fn ask(&self, inquiry: Inquiry, limit: Duration) -> Option<bool> {
+        let shared = self.0.clone();
+        tokio::time::timeout(limit, hawser_site::blocking(move || shared.inquire(inquiry))).await.ok()?
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::fs::File;
 use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -22,8 +22,8 @@ const SAMBA_THREADS: usize = 1 << 16;
 
 const LONGEST_LINEAGE: usize = 256;
 
-/// How many of a process and its descendants are searched for a descriptor.
-const MOST_RELATIVES: usize = 64;
+/// `PF_FORKNOEXEC`, among the flags in `/proc/PID/stat`.
+const FORKED_WITHOUT_EXEC: u64 = 0x40;
 
 /// One life of one process, whichever of its threads is calling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -117,10 +117,12 @@ impl Process {
     }
 
     /// The ancestor that started its program, of which it is a fork. That may be itself.
-    pub fn first_of_its_name(self) -> u32 {
-        let name = read_proc(self.pid, "comm");
-        let namesakes = lineage(self.pid).into_iter().take_while(|pid| read_proc(*pid, "comm") == name);
-        namesakes.last().unwrap_or(self.pid)
+    pub fn program(self) -> u32 {
+        let flags =
+            |pid| read_proc(pid, "stat")?.rsplit_once(')')?.1.split_whitespace().nth(6)?.parse::<u64>().ok();
+        let is_fork = |pid: &u32| flags(*pid).is_some_and(|flags| flags & FORKED_WITHOUT_EXEC != 0);
+        // An orphan's parent is whoever has adopted it, which is no program of its own.
+        lineage(self.pid).into_iter().find(|pid| !is_fork(pid)).filter(|pid| *pid != 1).unwrap_or(self.pid)
     }
 
     /// What tells it from any other process of this boot.
@@ -153,24 +155,7 @@ pub(crate) fn mapped_for_writing(pid: u32, device: (u32, u32)) -> Option<HashSet
     Some(String::from_utf8_lossy(&maps).lines().filter_map(inode).collect())
 }
 
-/// Whether a process, or one that it has started, has a descriptor for that inode on `device`, unless it is hidden.
-/// This can wait for a process in `exec`.
-pub(crate) fn family_has_open(pid: u32, device: (u32, u32), inode: u64) -> Option<bool> {
-    let (mut family, mut next) = (vec![pid], 0);
-    while let Some(&pid) = family.get(next).filter(|_| next < MOST_RELATIVES) {
-        if has_open(pid, device, inode)? {
-            return Some(true);
-        }
-        for thread in entries(pid, "task") {
-            let children = std::fs::read_to_string(thread.join("children")).unwrap_or_default();
-            family.extend(children.split_whitespace().filter_map(|child| child.parse::<u32>().ok()));
-        }
-        next += 1;
-    }
-    Some(false)
-}
-
-/// Like [`family_has_open`], for that one process.
+/// Whether a process has a descriptor for that inode on `device`, unless it is hidden. This can wait for a process in `exec`.
 pub(crate) fn has_open(pid: u32, device: (u32, u32), inode: u64) -> Option<bool> {
     let descriptors = match std::fs::read_dir(format!("/proc/{pid}/fd")) {
         Ok(descriptors) => descriptors,
@@ -189,17 +174,6 @@ pub(crate) fn open_inodes(pid: u32, device: (u32, u32)) -> Option<Vec<u64>> {
     Some(inodes)
 }
 
-/// Whether any process that is not hidden has that inode on `device` as its standard output or error, or mapped for writing.
-/// This can wait for a process in `exec`, or for a call on the mount.
-pub(crate) fn is_output_or_mapped(device: (u32, u32), inode: u64, could_be_mapped: bool) -> Option<bool> {
-    let entries = std::fs::read_dir("/proc").ok()?.flatten();
-    let mut pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok());
-    Some(pids.any(|pid| {
-        [1, 2].iter().any(|output| leads_to(format!("/proc/{pid}/fd/{output}"), device, inode) == Some(true))
-            || could_be_mapped && mapped_for_writing(pid, device).is_some_and(|it| it.contains(&inode))
-    }))
-}
-
 fn leads_to(descriptor: impl AsRef<Path>, device: (u32, u32), inode: u64) -> Option<bool> {
     inode_behind(descriptor, device).map(|found| found == Some(inode))
 }
@@ -210,12 +184,6 @@ fn inode_behind(descriptor: impl AsRef<Path>, device: (u32, u32)) -> Option<Opti
         Ok(file) => Some(((file.stx_dev_major, file.stx_dev_minor) == device).then_some(file.stx_ino)),
         Err(error) => (error != Errno::ACCESS).then_some(None),
     }
-}
-
-/// Whether `thread` is in a call to `close`, which is not for its standard output or error. A shell moves descriptors about
-/// with `dup2`, and an `exit` closes them too, but neither says anything about the file.
-pub(crate) fn is_closing(thread: u32) -> Option<bool> {
-    SystemCall::of(thread).map(|call| call.number == libc::SYS_close && call.arguments[0] as u32 > 2)
 }
 
 /// Whether `thread` has asked for a link's target. The kernel also asks for it in order to follow the link.
@@ -294,10 +262,6 @@ pub(crate) fn lineage(thread: u32) -> Vec<u32> {
     let parent = |pid: &u32| number(*pid, "PPid:").filter(|parent| *parent != 0);
     let process = number(thread, "Tgid:").or_else(|| has_ended(thread).then_some(thread));
     std::iter::successors(process, parent).take(LONGEST_LINEAGE).collect()
-}
-
-fn entries(pid: u32, directory: &str) -> impl Iterator<Item = PathBuf> + use<> {
-    std::fs::read_dir(format!("/proc/{pid}/{directory}")).into_iter().flatten().flatten().map(|it| it.path())
 }
 
 /// The start of the file, which is where the fields that matter are.

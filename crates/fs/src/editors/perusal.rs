@@ -12,11 +12,11 @@ use hawser_tree::Basis;
 use serde::de::DeserializeOwned;
 
 use crate::FileSystem;
+use crate::callers::inquiry::DESCRIPTORS_KNOWN_WITHIN;
 use crate::callers::inquiry::Inquiry;
 use crate::callers::process::Process;
 use crate::editors::guess;
 use crate::gate::Device;
-use crate::open::closing::DESCRIPTORS_KNOWN_WITHIN;
 use crate::open::file::State;
 use crate::open::handles::Handle;
 use crate::open::stage::Piece;

@@ -12,10 +12,10 @@ use hawser_site::View;
 use hawser_tree::Ino;
 use parking_lot::{Mutex, RwLock};
 
+use crate::callers::inquiry::DESCRIPTORS_KNOWN_WITHIN;
 use crate::callers::inquiry::Inquiry;
 use crate::callers::process::Process;
 use crate::in_use::watch::document;
-use crate::open::closing::DESCRIPTORS_KNOWN_WITHIN;
 use crate::{Access, Caller, Errno, FileSystem, Result};
 
 /// On a directory: the extensions that are guarded beneath it, between slashes, or `*` for all. The nearest such directory decides.

@@ -1,12 +1,12 @@
 //! A lost lock stops the program that held it, in every file, and no other program.
 //!
 //! A node that is silent for too long loses its locks, and others may then take them. Until such a program gives
-//! up what it takes for its lock, all its changes are refused, and the writes that it has staged are thrown away.
-//! So are those of the processes that it has started, and of any others that share the descriptor of a `flock`.
+//! up what it takes for its lock, all its changes are refused, and the writes that it has staged become a copy.
+//! So it is with those of the processes that it has started, and of any others that share the descriptor of a `flock`.
 //!
 //! A restart loses the locks too. Their holders are then known by the descriptors that they have on the old mount.
 //!
-//! A file that was created with `O_EXCL` and is not saved yet counts as a lock. It is lost once its name is taken.
+//! A file that was created with `O_EXCL` and is not closed or synced yet counts as a lock. It is lost once its name is taken.
 
 use std::collections::HashSet;
 
@@ -17,9 +17,8 @@ use crate::callers::dead_files::{DeadFile, dead_files};
 use crate::callers::inquiry::Inquiry;
 use crate::callers::process::{Process, has_ended, lineage};
 use crate::error::broken;
-use crate::open::file::{OpenFile, State};
+use crate::open::file::{OpenFile, State, Turn};
 use crate::open::handles::Handle;
-use crate::open::save::Turn;
 use crate::{Caller, Errno, FileSystem, HandleId, Result};
 
 /// Who makes a change.
@@ -85,8 +84,6 @@ impl FileSystem {
         }
         let (site, call, found) = (&self.0.site, &call, &found);
         let attempt = |fence| async move {
-            // The node may have been given up since the kernel looked the names up.
-            self.take_up_rewrites().await;
             match found.clone() {
                 Some(found) => site.move_fenced(fence, by.uid, call.clone(), found).await,
                 None => site.call_fenced(fence, by.uid, call.clone(), Cargo::default()).await,
@@ -134,11 +131,11 @@ impl FileSystem {
         state.unsaved.as_ref().is_some_and(|unsaved| self.is_stopped(unsaved.programs.iter().copied(), None))
     }
 
-    /// Throws such writes away, before other programs read them or add to them.
+    /// Takes such writes from the file, before other programs read them or add to them.
     pub(crate) async fn discard_unlocked_writes(&self, file: &OpenFile, _: &Turn<'_>) {
         let mut state = file.state.lock().await;
         if self.has_unlocked_writes(&state) {
-            self.discard_writes(file, &mut state, lock_is_lost());
+            self.keep_writes_as_copy(file, &mut state, lock_is_lost());
         }
     }
 

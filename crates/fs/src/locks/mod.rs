@@ -13,12 +13,12 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use hawser_file_state::Event;
 use hawser_site::{Family, Lock, Mode};
 use tokio::time::timeout;
 
 use crate::open::file::{OpenFile, RELEASE_FOLLOWS_WITHIN};
 use crate::open::handles::Handle;
-use crate::open::save::Occasion;
 use crate::sqlite::is_on_database;
 use crate::{Errno, FileSystem, HandleId, Result};
 
@@ -182,8 +182,8 @@ impl FileSystem {
         // Windows programs lock and unlock ranges in the middle of a save.
         if handle.of_samba().is_none() {
             let mut state = file.state.lock().await;
-            if state.holders.contains(&handle.id) && !handle.has_staged(&state) {
-                state.progress.note_unlock(handle.id);
+            if state.progress.has_written(handle.id) && !handle.has_staged(&state) {
+                state.note(Event::Unlock(handle.id));
                 drop(state);
                 self.finish_unlocked(file).await;
                 self.forget_idle_database(file).await;
@@ -249,28 +249,27 @@ impl FileSystem {
         if self.has_neighbours() {
             self.collect_mapped_pages(file).await;
         }
-        let (turn, mut state) = (self.turn_to_save(file).await, file.state.lock().await);
+        let (turn, state) = (self.turn_to_save(file).await, file.state.lock().await);
         let is_bystander = state.database.is_none() && through.is_some_and(|it| !it.has_part_in(&state));
         let is_nothing_to_save = is_bystander && state.unsaved.is_none();
         // A user who has written nothing must not be able to have other users' writes thrown away.
         let is_anothers = |uid| state.unsaved.iter().flat_map(|it| &it.programs).all(|it| it.uid != uid);
         let is_stranger = is_bystander && through.is_some_and(|it| it.uid != 0 && is_anothers(it.uid));
         let writer = through.filter(|_| !is_bystander);
-        let is_whole = writer.map_or(Ok(()), |writer| state.check_whole(writer.id, Occasion::Close));
-        if let Some(writer) = writer.filter(|_| is_whole.is_ok()) {
-            self.note_word(writer, &mut state);
-        }
-        let resumer = writer.filter(|_| state.is_held_as_half());
+        let is_refused =
+            |writer: &Handle| state.progress.refusal(writer.id, false).filter(|_| !state.is_built_on());
+        let refusal = writer.and_then(is_refused).map(Errno::from_raw_os_error);
+        let close = writer.map(|writer| writer.closing(&state));
         drop(state);
-        let occasion = if is_bystander { Occasion::Unasked } else { Occasion::Close };
         let save = async {
-            is_whole?;
+            refusal.map_or(Ok(()), Err)?;
             if !is_stranger {
                 self.outwait_overdraft(file).await;
             }
-            self.save(file, &turn, occasion).await?;
-            let Some(resumer) = resumer else { return Ok(()) };
-            self.resume(resumer, &turn, occasion).await
+            if let Some(close) = close {
+                self.tell(file, &turn, close).await?;
+            }
+            self.save_if_written(file, &turn).await
         };
         if !is_nothing_to_save
             && let Err(error) = save.await

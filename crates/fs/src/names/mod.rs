@@ -8,6 +8,7 @@ pub(crate) mod staged;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use hawser_file_state::{Event, Write};
 use hawser_model::{Attrs, Body, Content, Kind, Name, Seen};
 use hawser_site::{Found, View};
 use hawser_tree::{At, Basis, Call, CallError, Ino, Item, RenameMode, is_lock_name};
@@ -19,7 +20,6 @@ use crate::error::Cause;
 use crate::locks::claims::Use;
 use crate::locks::lost::Maker;
 use crate::open::opening::Way;
-use crate::open::progress::Change;
 use crate::{Access, Caller, Edit, Errno, FileSystem, Metadata, Opened, Result};
 
 /// About what a new name adds to the metadata.
@@ -142,17 +142,13 @@ impl FileSystem {
         let handle =
             self.add_handle(caller, process, &file, &state, Access { truncate: true, ..access }, way);
         *handle.claim.lock() = wanted.map(|wanted| self.0.claims.record(file.ino, wanted, handle.opener()));
-        state.holders.push(handle.id);
+        let replaces = !access.append && state.item.seen.version != state.item.seen.object.0;
+        state.note(Event::Write(handle.id, Write::Create { replaces }, 0));
         // Only a save makes the file outlive this node, so its close must save even if nothing is
         // written. Not as a truncation: another node may write to it first.
         let nothing = if access.append { Edit::Append(Bytes::new()) } else { Edit::Grow(0) };
-        // It has taken the place of a file that has just been removed or renamed.
-        if !access.append && state.item.seen.version != state.item.seen.object.0 {
-            state.progress.note(handle.id, Change::Rewritten, true);
-        }
         if state.unsaved.is_none() {
             self.stage(&handle, &mut state, &nothing).expect("nothing needs no room");
-            state.progress.note_fresh_start(handle.id);
             handle.has_just_made.store(access.truncate && !access.append, Ordering::Relaxed);
         }
         Ok(handle.opened(&state, false))

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
+use hawser_file_state::SAVE_AFTER;
 use hawser_model::{Body, Content};
 use hawser_replica::Command;
 use hawser_site::{Role, Site};
@@ -14,7 +15,6 @@ use hawser_tree::{At, Ino, is_lock_name};
 
 use crate::callers::process::lineage;
 use crate::open::file::{OpenFile, State};
-use crate::open::progress::SAVE_AFTER;
 use crate::{Caller, Errno, FileSystem, Result, ToSave};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);

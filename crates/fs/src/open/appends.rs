@@ -19,9 +19,9 @@ use tokio::task::JoinHandle;
 
 use crate::callers::inquiry::Inquiry;
 use crate::callers::system_call::SystemCall;
-use crate::open::file::OpenFile;
+use crate::open::file::{OpenFile, Turn};
 use crate::open::handles::Handle;
-use crate::open::save::{Turn, right_of_way};
+use crate::open::save::right_of_way;
 use crate::{Caller, Edit, FileSystem, HandleId, Result};
 
 /// A request ends after so many pages or parts, so a shorter one is the last of its call.
@@ -190,7 +190,7 @@ impl FileSystem {
             self.0.site.lock(right_of_way(file.ino)).await;
             tokio::spawn(self.clone().give_way_after_call(file.clone()));
         }
-        let synced = self.sync_in_turn(handle, &turn).await;
+        let synced = self.sync_in_turn(handle.writer().uid, handle, &turn).await;
         // The rest cannot have come meanwhile, however long that took.
         file.half_appended.lock().iter_mut().for_each(|half| half.until = Instant::now() + REST_COMES_WITHIN);
         synced

@@ -4,16 +4,13 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use hawser_model::AttrChange;
-use hawser_tree::{Ino, UNFINISHED_XATTR};
+use hawser_file_state::{Event, SAVE_AFTER};
+use hawser_tree::Ino;
 use tokio::sync::OwnedRwLockWriteGuard;
 use tokio::task::JoinSet;
 
 use crate::file_system::Shared;
-use crate::locks::lost::Program;
 use crate::open::file::{OpenFile, State};
-use crate::open::progress::{Change, SAVE_AFTER};
-use crate::open::save::Occasion;
 use crate::{Errno, FileSystem, Result};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -30,7 +27,7 @@ pub(crate) async fn autosave(shared: Weak<Shared>) {
         while saves.try_join_next().is_some() {}
         for file in fs.0.files.all() {
             let is_idle =
-                file.state.try_lock().is_ok_and(|state| state.unsaved.is_none() && state.holders.is_empty());
+                file.state.try_lock().is_ok_and(|state| state.unsaved.is_none() && !state.progress.is_held());
             if !is_idle && !file.is_autosaving.swap(true, Ordering::Relaxed) {
                 let fs = fs.clone();
                 saves.spawn(async move {
@@ -55,43 +52,43 @@ impl FileSystem {
         if self.is_wal_in_use(file).await {
             return self.share_commits(file, now).await;
         }
-        self.overlook_leftovers(file, now).await;
-        let needs_saving = |state: &State| {
-            let is_old = state.unsaved.as_ref().is_some_and(|unsaved| unsaved.due <= now);
-            (is_old || state.progress.has_outlived_close(now) || state.progress.is_due_elsewhere(now))
-                && !file.is_unlinked(&self.0.site, state)
+        let is_old = |state: &State| state.unsaved.as_ref().is_some_and(|unsaved| unsaved.due <= now);
+        let tick = |state: &State| {
+            let stays_here = state.database.is_some() && self.role_of(&state.item).database.is_some();
+            Event::Tick { stays_here }
         };
-        if !needs_saving(&*file.state.lock().await) {
+        let has_work = |state: &State| {
+            let mut progress = state.progress.clone();
+            progress.handle(now, tick(state));
+            (is_old(state) || progress.next_action().is_some())
+                && !file.is_unlinked(&self.0.site, state)
+                && state.check_last_close(None).is_ok()
+        };
+        if !has_work(&*file.state.lock().await) {
             return;
         }
-        let turn = self.turn_to_save(file).await;
-        let mut state = file.state.lock().await;
-        if !needs_saving(&state) || self.may_have_refused_last_close(&state).await {
+        let (turn, mut state) = (self.turn_to_save(file).await, file.state.lock().await);
+        if !has_work(&state) {
             return;
         }
-        state.progress.outlives_closes |= state.progress.has_outlived_close(now);
-        let is_due_elsewhere = state.progress.is_due_elsewhere(now);
-        let (is_unfinished, item) = (state.progress.change() == Change::Grown, state.item.clone());
-        // A refused save is tried again in its time.
-        state.progress.kept_since.iter_mut().filter(|_| is_due_elsewhere).for_each(|since| *since = now);
+        for event in is_old(&state).then_some(Event::Flush).into_iter().chain([tick(&state)]) {
+            state.progress.handle(now, event);
+        }
+        // A save that fails is tried again in its time.
         state.unsaved.iter_mut().for_each(|unsaved| unsaved.due = now + SAVE_AFTER / 4);
-        state.progress.closed_at = None;
         drop(state);
-        if self.save(file, &turn, Occasion::Unasked).await.is_err() {
-            return;
-        }
-        if is_due_elsewhere && self.role_of(&item).database.is_none() {
-            if is_unfinished && !item.attrs.xattrs.contains_key(UNFINISHED_XATTR) {
-                self.mark_unfinished(item.attrs.uid, file, true).await;
-            }
-            self.let_other_sites_see(file, &turn).await;
-        }
+        let _ = self.act(file, &turn, true, false).await;
     }
 
-    pub(crate) async fn mark_unfinished(&self, uid: u32, file: &OpenFile, is_unfinished: bool) {
-        let change = AttrChange::Xattr { name: UNFINISHED_XATTR.into(), value: is_unfinished.then(Vec::new) };
-        // It can fail only if the file is gone, or has all the attributes that it may have.
-        let _ = self.set_attrs(Program::node(uid), file.ino, vec![change], None).await;
+    /// Call it before the node stops. The site would keep a copy of each file that has just been emptied and closed, in case that was meant.
+    pub(crate) async fn outwait_empty_closes(&self) {
+        for file in self.0.files.all() {
+            let is_in_doubt = |state: &State| state.size() == 0 && state.progress.closed_at().is_some();
+            if is_in_doubt(&*file.state.lock().await) {
+                file.outwait_release().await;
+                let _ = self.tell(&file, &file.turn.lock().await, Event::Flush).await;
+            }
+        }
     }
 
     /// `syncfs`: makes all writes so far durable. Other sites see them no sooner for it.

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use hawser_file_state::{FileState, SAVE_AFTER};
 use hawser_model::{AttrChange, Body, Content, Time};
 use hawser_site::{Family, Grant, Position, Site, SitePin, View};
-use hawser_tree::{Basis, Ino, Item};
-use tokio::sync::{Mutex, RwLock, watch};
+use hawser_tree::{Basis, Ino, Item, UNFINISHED_XATTR};
+use tokio::sync::{Mutex, MutexGuard, RwLock, watch};
 
 use crate::editors::Editor;
 use crate::file_system::now;
@@ -18,7 +19,6 @@ use crate::open::appends::HalfAppended;
 use crate::open::held_save::HeldSave;
 use crate::open::overlaps::Overwritten;
 use crate::open::pages::PageCache;
-use crate::open::progress::{Change, Progress, SAVE_AFTER};
 use crate::open::reach::Reach;
 use crate::open::stage::Stage;
 use crate::open::table::{Cached, OpenFiles};
@@ -29,6 +29,9 @@ use crate::{Errno, HandleId, Metadata};
 /// If a release has not begun this long after a close, another descriptor is still open.
 pub(crate) const RELEASE_FOLLOWS_WITHIN: Duration = Duration::from_millis(500);
 
+/// Proof that the caller has [`OpenFile::turn`].
+pub(crate) type Turn<'a> = MutexGuard<'a, ()>;
+
 pub(crate) struct OpenFile {
     pub ino: Ino,
     /// Held for the whole of an edit, a save or a release, and taken before `state`. Readers do not
@@ -37,7 +40,7 @@ pub(crate) struct OpenFile {
     pub state: Mutex<State>,
     /// Who may hold locks on the file, and through which handle they last asked.
     pub lock_owners: parking_lot::Mutex<HashMap<(Family, u64), HandleId>>,
-    /// If it was created with `O_EXCL`, until its first save.
+    /// If it was created with `O_EXCL`, until it is first finished or closed.
     pub maker: parking_lot::Mutex<Option<Maker>>,
     /// Shared by the releases in progress, so that they can be waited for.
     pub releasing: RwLock<()>,
@@ -87,8 +90,8 @@ pub(crate) struct State {
     pub unsaved: Option<Unsaved>,
     /// Taken once much has been written. A file that stays open is saved many times, each on top of the last.
     pub stay: Option<hawser_content::Stay>,
-    /// Handles whose writes are saved but may be half of a whole. Other sites wait for their release.
-    pub holders: Vec<HandleId>,
+    /// Some of the writes that were last saved here came through an open by the file's real name.
+    pub by_real_name: bool,
     /// Whose writes were last saved here. The history names that user, so whatever continues the save must be theirs too.
     pub saver: Option<u32>,
     /// This node's last save, until its hold has ended.
@@ -100,13 +103,15 @@ pub(crate) struct State {
     /// Why, the last time.
     pub discarded_for: Errno,
     pub pages: PageCache,
-    pub progress: Progress,
+    pub progress: FileState,
+    /// If it is a write-ahead log, since when it has had commits that other sites lack.
+    pub unshared_since: Option<Instant>,
     /// The [database](crate::sqlite) that it is or belongs to, if it has been written while that was in use.
     pub database: Option<Ino>,
     /// While it is in use as a database's index, this has its bytes.
     pub index: Option<Index>,
-    /// The handle whose close was refused, and why, until the file is written or saved again, or that handle's release is done.
-    pub refused_close: Option<(HandleId, Errno)>,
+    /// When a close last failed, and why.
+    pub failed_close: Option<(Instant, Errno)>,
     /// The content that was last found to need no [announcement](crate::attributes::opening_up) before it is written over.
     pub public_base: Option<Content>,
     /// The site has confirmed that announcement. One whose call was interrupted is taken back.
@@ -141,8 +146,6 @@ pub(crate) struct Unsaved {
     pub overwritten: Overwritten,
     /// Those who made them, or may have.
     pub programs: HashSet<Program>,
-    /// Why a close could not save them.
-    pub refused: Option<Errno>,
     /// Some are pages of a mapping.
     pub is_mapped: bool,
     /// Some bytes were written while the file had a name, for all that this node knows.
@@ -170,7 +173,6 @@ impl Unsaved {
             is_makers: false,
             overwritten: Overwritten::default(),
             programs: HashSet::new(),
-            refused: None,
             is_mapped: false,
             may_precede_removal: false,
             room: None,
@@ -203,17 +205,18 @@ impl OpenFile {
             _pin,
             unsaved: None,
             stay: None,
-            holders: Vec::new(),
+            by_real_name: false,
             saver: None,
             held_save: None,
             abandoned: HashMap::new(),
             discards: 0,
             discarded_for: Errno::IO,
             pages,
-            progress: Progress::new(),
+            progress: FileState::default(),
+            unshared_since: None,
             database: None,
             index: None,
-            refused_close: None,
+            failed_close: None,
             public_base: None,
             is_announced: false,
         };
@@ -257,14 +260,18 @@ impl OpenFile {
 
     /// Waits for the release that follows a close which has just saved the file, unless that was not the last close.
     pub async fn outwait_release(&self) {
-        let closed_at = self.state.lock().await.progress.closed_at;
-        while closed_at.is_some_and(|at| at.elapsed() < RELEASE_FOLLOWS_WITHIN)
-            && !self.state.lock().await.holders.is_empty()
-        {
+        let is_awaited = |progress: &FileState| {
+            progress.is_held() && progress.closed_at().is_some_and(|at| at.elapsed() < RELEASE_FOLLOWS_WITHIN)
+        };
+        let until = Instant::now() + RELEASE_FOLLOWS_WITHIN;
+        // One that has a large mapping to save is not waited for.
+        let releases =
+            async || drop(tokio::time::timeout(4 * RELEASE_FOLLOWS_WITHIN, self.releasing.write()).await);
+        releases().await;
+        while is_awaited(&self.state.lock().await.progress) && Instant::now() < until {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
-        // One that has a large mapping to save is not waited for.
-        drop(tokio::time::timeout(4 * RELEASE_FOLLOWS_WITHIN, self.releasing.write()).await);
+        releases().await;
     }
 
     /// The kernel is reading pages into its cache, until this is dropped.
@@ -313,11 +320,6 @@ impl State {
         }
     }
 
-    /// Whether a rewrite has got no further than emptying it.
-    pub fn is_emptied(&self) -> bool {
-        self.size() == 0 && self.progress.change() == Change::Rewritten
-    }
-
     /// Catches up with `rows`, unless it has seen later ones.
     pub fn observe(&mut self, site: &Site, rows: &View) {
         if rows.position() < self.position {
@@ -339,10 +341,10 @@ impl State {
                 self.pages.supersede(replaced);
             }
             self.has_other_access |= !item.attrs.same_access(&self.item.attrs);
-            // This node's own rewrite has lost its name if the site has set it aside.
+            // An unfinished file has lost its name if the site has set it aside.
             let has_just_replaced = !self.item.is_copy
                 && item.seen.object != self.item.seen.object
-                && rows.tree().interrupted_on(self.item.ino) != Some(site.node());
+                && !item.attrs.xattrs.contains_key(UNFINISHED_XATTR);
             self.has_lost_no_name = item.is_copy && (self.has_lost_no_name || has_just_replaced);
             // Equal files under one name show as one, under the least number. They may part again,
             // and the handles must then be left with their own.
@@ -365,7 +367,6 @@ impl State {
         let kept_its_number = site.view().stat(self.item.ino).is_ok();
         self.item = Item { ino: if kept_its_number { self.item.ino } else { item.ino }, ..item };
         self.observe(site, &site.view());
-        self.refused_close = None;
         self.unsaved.take()
     }
 
@@ -383,17 +384,17 @@ impl State {
     }
 
     fn has_writes_to_discard(&self) -> bool {
-        self.refused_close.is_some() && !self.is_built_on()
+        self.progress.has_failed_writes() && !self.is_built_on()
     }
 
-    /// Throws the unsaved writes away.
-    pub fn abandon_writes(&mut self, reason: Errno) {
-        if let Some(unsaved) = self.unsaved.take() {
-            self.abandoned.extend(unsaved.writers.into_keys().map(|writer| (writer, reason)));
-            self.discards += 1;
-            self.discarded_for = reason;
-            self.pages.outdate();
-        }
+    /// Takes the unsaved writes from the file, and has their handles fail from now on.
+    pub fn abandon_writes(&mut self, reason: Errno) -> Option<Unsaved> {
+        let unsaved = self.unsaved.take()?;
+        self.abandoned.extend(unsaved.writers.keys().map(|writer| (*writer, reason)));
+        self.discards += 1;
+        self.discarded_for = reason;
+        self.pages.outdate();
+        Some(unsaved)
     }
 
     pub fn metadata(&self, ino: Ino) -> Metadata {

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+pub use hawser_file_state::HandleId;
 use hawser_model::Seen;
 use hawser_tree::Basis;
 use parking_lot::{Mutex, RwLock};
@@ -18,10 +19,6 @@ use crate::open::file::{OpenFile, State, Unsaved};
 use crate::open::read_ahead::Run;
 use crate::sqlite::Backoff;
 use crate::{Errno, Metadata, Result};
-
-/// One open of a file or directory, however many descriptors share it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct HandleId(pub u64);
 
 /// How a file is opened.
 #[derive(Clone, Copy, Debug, Default)]
@@ -85,8 +82,6 @@ pub(crate) struct Handle {
     pub(super) has_written: AtomicBool,
     /// Its last edit has emptied the file.
     pub(super) has_just_emptied: AtomicBool,
-    /// The writers that were surely of other jobs when it last emptied the file.
-    pub(super) strangers: Mutex<Vec<HandleId>>,
     /// It has created the file with `O_TRUNC`, and has made no edit since.
     pub has_just_made: AtomicBool,
     /// A descriptor of it has been closed since it last took a lock. If that was the last one, its release is on the way.
@@ -159,6 +154,11 @@ impl Handle {
         if self.process.is_some_and(Process::is_nfs_server) { self.writer().uid } else { self.uid }
     }
 
+    /// Whether an `fsync` by `user` can finish its writes. An NFS server is one process for all users, but writes and commits as each.
+    pub fn may_sync_as(&self, user: u32) -> bool {
+        !self.process.is_some_and(Process::is_nfs_server) || self.writer().uid == user
+    }
+
     pub fn may_write(&self) -> bool {
         self.access.write
     }
@@ -184,7 +184,7 @@ impl Handle {
 
     /// Whether any of the changes since the file was last whole may be its own.
     pub fn has_part_in(&self, state: &State) -> bool {
-        state.progress.has_changed(self.id) || self.has_staged(state)
+        state.progress.has_written(self.id) || self.has_staged(state)
     }
 
     pub fn has_staged(&self, state: &State) -> bool {

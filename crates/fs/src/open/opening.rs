@@ -7,7 +7,7 @@ use hawser_model::{Attrs, Body, Seen};
 use hawser_tree::{Basis, Ino, Item};
 use parking_lot::Mutex;
 
-use crate::callers::process::{Process, groups_of, lineage};
+use crate::callers::process::{Process, groups_of};
 use crate::editors::perusal::Perusal;
 use crate::editors::{Address, Editor, Tie};
 use crate::locks::claims::Use;
@@ -15,7 +15,7 @@ use crate::locks::lost::Program;
 use crate::nfs::{READ, SEARCH, WRITE};
 use crate::open::file::{OpenFile, State};
 use crate::open::handles::Handle;
-use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Opened, Result};
+use crate::{Access, Caller, Edit, Errno, FileSystem, Opened, Result};
 
 /// How a process came to a file that it opens.
 #[derive(Default)]
@@ -66,6 +66,10 @@ impl FileSystem {
         self.discard_unlocked_writes_to(&file).await;
         if access.truncate {
             self.check_locks_of(caller.into(), None)?;
+            // The last save must be finished before the next begins, which may be broken off.
+            if !file.state.lock().await.progress.is_held_unfinished() {
+                file.outwait_release().await;
+            }
         }
         let _turn = if access.truncate { Some(file.turn.lock().await) } else { None };
         if access.truncate {
@@ -133,7 +137,7 @@ impl FileSystem {
         let unchanged = state.pages.is_current() && !(way.unread && is_stale);
         // `echo >/dev/stderr` is a step in writing the job's output, which is unfinished for as long as that is open.
         let originals = match access.truncate && access.by_descriptor {
-            true => self.writers_inherited_by(caller, ino),
+            true => self.0.handles.those(|it| it.file.ino == ino && it.may_write()),
             false => Vec::new(),
         };
         let handle = self.add_handle(caller, process, &file, &state, access, way);
@@ -161,30 +165,6 @@ impl FileSystem {
         let groups = [groups_of(caller.thread).unwrap_or_default(), vec![caller.gid]].concat();
         later.iter().any(|it| !it.grants(caller.uid, &groups, rights))
             || above.iter().any(|it| !it.grants(caller.uid, &groups, SEARCH))
-    }
-
-    /// The handles for writing `file` that the caller may have a descriptor of.
-    fn writers_inherited_by(&self, caller: Caller, file: Ino) -> Vec<Arc<Handle>> {
-        let lineage = lineage(caller.thread);
-        let may_be_ancestor = |opener| may_be_ancestor(opener, &lineage);
-        self.0
-            .handles
-            .those(|it| it.file.ino == file && it.may_write() && it.process.is_some_and(may_be_ancestor))
-    }
-
-    /// The other writers of the file, as far as they cannot have been handed down to whoever is writing through `handle`.
-    pub(super) fn strangers_to(&self, handle: &Handle, state: &State) -> Vec<HandleId> {
-        // It came by a descriptor, so it has one, whoever its parents are by now.
-        if handle.access.by_descriptor {
-            return Vec::new();
-        }
-        let mut others = Vec::from_iter(state.progress.writers().filter(|other| *other != handle.id));
-        let lineage = if others.is_empty() { Vec::new() } else { lineage(handle.writer().id) };
-        let opener = |other: &HandleId| self.0.handles.get(*other).ok()?.process;
-        others.retain(|other| {
-            !lineage.is_empty() && opener(other).is_some_and(|it| !may_be_ancestor(it, &lineage))
-        });
-        others
     }
 
     pub(crate) fn add_handle(
@@ -220,7 +200,6 @@ impl FileSystem {
             run: Mutex::default(),
             has_written: false.into(),
             has_just_emptied: false.into(),
-            strangers: Mutex::default(),
             has_just_made: false.into(),
             habit: Mutex::default(),
             knows_content: (access.read && !unread).into(),
@@ -247,9 +226,4 @@ impl FileSystem {
     pub(crate) fn has_neighbours(&self) -> bool {
         self.0.site.log().group().borrow().nodes.len() > 1
     }
-}
-
-/// One that has ended has left its children to another parent.
-fn may_be_ancestor(opener: Process, lineage: &[u32]) -> bool {
-    lineage.contains(&opener.pid()) || !opener.may_be_running()
 }

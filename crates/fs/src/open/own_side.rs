@@ -10,9 +10,10 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use hawser_content::{Patch, Saved, Store};
+use hawser_file_state::{Action, Event};
 use hawser_model::{Body, Content, Level, Place};
 use hawser_site::Site;
-use hawser_tree::{Ino, Item, Manner, Save};
+use hawser_tree::{Ino, Item, Manner, Save, Writing};
 
 use crate::FileSystem;
 use crate::open::file::State;
@@ -97,7 +98,7 @@ impl State {
     pub fn saved_elsewhere(&mut self, site: &Site, content: Content) {
         let mtime = self.metadata(self.item.ino).mtime;
         self.saved_as(site, Item { body: Body::File(content), mtime, ..self.item.clone() });
-        self.progress.begin_again();
+        self.note(Event::Done(Action::Save { writing: Writing::default(), finishes: true }));
     }
 }
 
@@ -111,7 +112,7 @@ impl FileSystem {
         let is_blind =
             unsaved.writers.keys().all(|id| self.0.handles.get(*id).is_ok_and(|it| !has_read(&it)));
         let is_plain =
-            state.holders.is_empty() && state.unshown_changes.is_empty() && state.database.is_none();
+            !state.progress.is_held() && state.unshown_changes.is_empty() && state.database.is_none();
         if !is_blind || !is_plain || state.has_lost_no_name || state.size() == state.base().size {
             return None;
         }

@@ -9,14 +9,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use hawser_content::Purpose;
+use hawser_file_state::Event;
 use hawser_site::{BytesError, Grant, OnFullDisk, Reclaim};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::error::Cause;
-use crate::open::file::{OpenFile, State};
+use crate::open::file::{OpenFile, State, Turn};
 use crate::open::handles::Handle;
-use crate::open::save::{Occasion, Turn};
 use crate::open::stage::Stage;
 use crate::{Edit, FileSystem, Result};
 
@@ -101,7 +101,7 @@ impl FileSystem {
             }
         }
         if scattered > FEW_RUNS_BYTES && scattered > self.space()?.total_bytes / SCATTERED_PART {
-            self.save(file, turn, Occasion::Unasked).await?;
+            self.save_if_written(file, turn).await?;
             lacking = lacks().await;
         }
         if let Ok(grant) = site.take_room(lacking, on_full_disk, Reclaim::Nothing).await {
@@ -124,7 +124,7 @@ impl FileSystem {
             (stage.unshared_pieces(), stage.room_around_runs(base_size) > FEW_RUNS_BYTES);
         drop(state);
         if is_scattered {
-            return self.save(&handle.file, turn, Occasion::Unasked).await;
+            return self.save_if_written(&handle.file, turn).await;
         }
         let mut are_shared = true;
         for piece in &pieces {
@@ -174,10 +174,11 @@ impl FileSystem {
     /// Tells the site that the file has writes which cannot be saved yet, so that no other node renames it over a whole one.
     pub(crate) async fn hold_for_unsaved(&self, file: &OpenFile, turn: &Turn<'_>) -> Result<()> {
         let mut state = file.state.lock().await;
-        if !state.holders.is_empty() || state.database.is_some() {
+        if state.progress.is_held() || state.database.is_some() {
             return Ok(());
         }
-        state.holders = state.unsaved.iter().flat_map(|it| it.writers.keys().copied()).collect();
+        let writers = Vec::from_iter(state.unsaved.iter().flat_map(|it| it.writers.keys().copied()));
+        writers.into_iter().for_each(|writer| state.note(Event::Hold(writer)));
         drop(state);
         self.show_instead(file, turn, None, false).await
     }
@@ -199,6 +200,8 @@ impl FileSystem {
     pub async fn save_all_for_the_last_time(&self) -> Result<()> {
         self.0.last_saves.0.fetch_add(1, Relaxed);
         let _last = LastSave(&self.0.last_saves);
-        self.save_each(|state| state.refused_close.is_none() || state.is_built_on()).await
+        let saved = self.save_each(|state| !state.progress.has_failed_writes() || state.is_built_on()).await;
+        self.outwait_empty_closes().await;
+        saved
     }
 }

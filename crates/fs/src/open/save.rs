@@ -5,25 +5,20 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use hawser_content::{Purpose, Saved, Store};
+use hawser_file_state::{Action, Event};
 use hawser_model::{Body, Content};
 use hawser_site::{BytesError, Cargo, Family, Lock, Mode};
-use hawser_tree::{
-    Call, CallError, Companion, Fate, Ino, Item, LastShown, Manner, Overwrites, Save, Writing,
-};
-use tokio::sync::MutexGuard;
+use hawser_tree::{Call, CallError, Companion, Ino, Item, Manner, Overwrites, Save, Writing};
 
 use crate::editors::{Address, Tie};
 use crate::error::Cause;
-use crate::open::file::{OpenFile, State, Unsaved};
-use crate::open::handles::Handle;
+use crate::open::file::{OpenFile, State, Turn, Unsaved};
 use crate::open::held_save::HeldSave;
 use crate::open::own_side::OwnSide;
-use crate::open::progress::Change;
 use crate::open::room::LOOK_AGAIN_AFTER;
 use crate::open::stage::Stage;
 use crate::open::truncation::Spared;
-use crate::sqlite::Role;
-use crate::{Errno, FileSystem, Metadata, Result, UNFINISHED_XATTR};
+use crate::{Errno, FileSystem, Metadata, Result};
 
 /// The right of way costs two rounds of the site log, which a chance collision is not worth.
 const TRIES_WITHOUT_RIGHT_OF_WAY: usize = 2;
@@ -35,17 +30,13 @@ const SURELY_KEPT_FOR: Duration = Duration::from_secs(1);
 /// Storing this much takes less time than handing it to another thread and back.
 const BUILT_IN_PLACE_BYTES: u64 = 32 << 10;
 
-/// Why a file is being saved.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Occasion {
-    /// `fsync`: the program says that this state is whole.
-    Sync,
-    /// A close or an unlock, after which the program may well write more.
-    Close,
+/// The state machine's [`Action::Save`].
+#[derive(Clone, Copy)]
+pub(crate) struct Occasion {
+    pub writing: Writing,
+    pub finishes: bool,
     /// The stage cannot take the next write.
-    StageFull,
-    /// No program has asked for it. With nothing unsaved, it only tells the site that the file is still open.
-    Unasked,
+    pub is_stage_full: bool,
 }
 
 #[derive(PartialEq, Eq)]
@@ -61,25 +52,12 @@ enum Unbuilt {
     Failed(Errno),
 }
 
-/// Proof that the caller has [`OpenFile::turn`].
-pub(crate) type Turn<'a> = MutexGuard<'a, ()>;
-
 impl FileSystem {
     /// It [waits for room](crate::open::room). If it fails, the writes stay staged [for now](crate::open::refusals).
-    pub(crate) async fn save(&self, file: &OpenFile, turn: &Turn<'_>, occasion: Occasion) -> Result<()> {
-        if occasion == Occasion::Unasked && file.state.lock().await.unsaved.is_none() {
-            return self.show_instead(file, turn, None, false).await;
-        }
-        self.release_finished_save(file, turn).await;
-        let saved = match self.save_journal_of(file, turn).await {
-            Ok(()) => self.save_despite_full_disks(file, turn, occasion).await,
-            refused => refused,
-        };
-        if saved.is_err() {
-            let State { unsaved, progress, .. } = &mut *file.state.lock().await;
-            unsaved.iter().flat_map(|it| it.writers.keys()).for_each(|id| progress.set_half_way(*id, true));
-        }
-        saved
+    /// If it succeeds, it has told the state machine.
+    pub(super) async fn save(&self, file: &OpenFile, turn: &Turn<'_>, occasion: Occasion) -> Result<()> {
+        self.save_journal_of(file, turn).await?;
+        self.save_despite_full_disks(file, turn, occasion).await
     }
 
     /// The grant may be gone: with a node that has died, or on a large disk that another program has filled at a stroke.
@@ -89,7 +67,7 @@ impl FileSystem {
         turn: &Turn<'_>,
         occasion: Occasion,
     ) -> Result<()> {
-        self.cover_overdraft(file, occasion != Occasion::Unasked).await?;
+        self.cover_overdraft(file, !occasion.writing.is_unasked).await?;
         let mut has_waited = false;
         loop {
             let saved = self.save_despite_other_nodes(file, occasion).await;
@@ -141,7 +119,8 @@ impl FileSystem {
         let site = &self.0.site;
         let mut state = file.state.lock().await;
         let is_unlinked = async || file.is_unlinked(site, &*file.state.lock().await);
-        if file.is_unlinked(site, &state) && occasion != Occasion::StageFull {
+        if file.is_unlinked(site, &state) && !occasion.is_stage_full {
+            state.note(Event::Skipped);
             return Ok(Attempt::Done);
         }
         let rows = site.view();
@@ -158,21 +137,12 @@ impl FileSystem {
             state.keep_makers_file_apart(&site.view());
         }
         let has_gained = matches!(spared, Spared::Tail(_)) || state.size() != size;
-        let is_whole = occasion != Occasion::StageFull && spared == Spared::Nothing;
+        let is_whole = !occasion.is_stage_full && spared == Spared::Nothing;
         let own_side =
             if is_whole && !file.outlives_removal(site, &state) { self.own_side(&state) } else { None };
         // A save that no program has asked for does not pass the name from one side to another.
-        let own_side = own_side.filter(|own| occasion != Occasion::Unasked || own.has_name());
-        let Some(unsaved) = &mut state.unsaved else {
-            if occasion == Occasion::Sync && !state.holders.is_empty() {
-                state.holders.clear();
-                state.progress.begin_again();
-                let (uid, ino) = (state.item.attrs.uid, state.item.ino);
-                drop(state);
-                self.end_all_holds(uid, ino).await;
-            }
-            return Ok(Attempt::Done);
-        };
+        let own_side = own_side.filter(|own| !occasion.writing.is_unasked || own.has_name());
+        let Some(unsaved) = &mut state.unsaved else { return Err(state.discarded_for) };
         Arc::get_mut(&mut unsaved.stage).into_iter().for_each(Stage::settle);
         let (stage, uid) = (unsaved.stage.clone(), unsaved.uid);
         // Emptying a file frees room, and any other save has asked for some, but this one only adds to the log.
@@ -194,7 +164,7 @@ impl FileSystem {
         let built = match self.build(uid, base, tail, stage).await {
             Err(Unbuilt::BaseIsGone) => {
                 let has_moved_on = file.state.lock().await.has_moved_on(site, base).await;
-                if has_moved_on || is_unlinked().await && occasion != Occasion::StageFull {
+                if has_moved_on || is_unlinked().await && !occasion.is_stage_full {
                     return Ok(Attempt::Overtaken);
                 }
                 site.content().note_loss(base.into());
@@ -238,7 +208,7 @@ impl FileSystem {
                     own_side.as_ref(),
                 )
                 .await
-                .inspect_err(|lock_is_lost| self.discard_writes(file, &mut state, *lock_is_lost))?,
+                .inspect_err(|lock_is_lost| self.keep_writes_as_copy(file, &mut state, *lock_is_lost))?,
         };
         let item = match saved {
             Ok(item) => item,
@@ -255,7 +225,7 @@ impl FileSystem {
         // If the site does not show the result, only the handles have it.
         let Metadata { mtime, ctime, .. } = self.as_seen_here(state.metadata(file.ino));
         let item = item.unwrap_or_else(|| Item { body: Body::File(content), mtime, ..state.item.clone() });
-        *file.maker.lock() = None;
+        file.maker.lock().take_if(|_| !occasion.writing.fate.is_half());
         file.is_out_of_touch.store(false, Ordering::Relaxed);
         self.0.append_runs.lock().note(&item, appended_at);
         if own_side.is_some() {
@@ -339,16 +309,15 @@ impl FileSystem {
         own_side: Option<&OwnSide>,
     ) -> Result<Result<Option<Item>, CallError>> {
         let role = self.role_of(&state.item);
-        let is_asked = match role.companion {
-            Some(kind) => kind == Companion::Wal && content.size > 0,
-            None => matches!(occasion, Occasion::Sync | Occasion::Close),
+        let is_unasked = match role.companion {
+            Some(kind) => kind != Companion::Wal || content.size == 0,
+            None => occasion.writing.is_unasked,
         };
-        let writing = writing(state, role, is_asked);
+        let writing = state.writing_as(role, Writing { is_unasked, ..occasion.writing });
         let doubted = self.doubted_basis(state).await;
         state.unsaved.iter_mut().for_each(|unsaved| unsaved.basis = doubted.or(unsaved.basis));
         let unsaved = state.unsaved.as_ref().expect("only the holder of the turn takes it");
         let Item { ino, seen, .. } = state.item;
-        let (changes, has_other_access) = (state.unshown_changes.clone(), state.has_other_access);
         let began_afresh = unsaved.writers.keys().any(|writer| state.progress.began_afresh(*writer));
         let can_read = |writer: &_| self.0.handles.get(*writer).is_ok_and(|handle| handle.can_read());
         let manner = match spared {
@@ -386,14 +355,14 @@ impl FileSystem {
             basis: unsaved.basis.or(Some(seen.into())),
             refills: writers().find_map(|handle| handle.read_before).filter(|_| state.base().size == 0),
             is_blind: blind.is_some() || writers().count() < unsaved.writers.len(),
-            held_by: (occasion != Occasion::Sync).then(|| self.0.site.node()),
+            held_by: (!occasion.finishes).then(|| self.0.site.node()),
             reclaim: unsaved.by_real_name && !state.has_lost_no_name,
-            last_shown: Some(Box::new(LastShown { changes, has_other_access, ..LastShown::of(&state.item) })),
+            last_shown: Some(state.last_shown()),
             writing,
             public: None,
             claim: role.claims && content.size > 0,
             in_place_of: None,
-            synced_by: (occasion == Occasion::Sync).then(|| self.0.site.node()),
+            synced_by: occasion.finishes.then(|| self.0.site.node()),
         };
         let save = if let Some(own) = own_side { own.redirect(save) } else { save };
         let call = Call::Save(save.clone());
@@ -407,58 +376,21 @@ impl FileSystem {
             result => result,
         };
         if let Ok(item) = &saved {
-            state.progress.told = writing;
             state.has_lost_no_name |= outlives_removal && item.as_ref().is_some_and(|item| item.is_copy);
         }
         Ok(saved)
     }
 
-    /// Leaves the file as it is and held, and says what other sites are to see of it meanwhile, if that is
-    /// to change, and whether any save of it is still to be waited for.
-    pub(crate) async fn show_instead(
-        &self,
-        file: &OpenFile,
-        _: &Turn<'_>,
-        public: Option<Content>,
-        is_asked: bool,
-    ) -> Result<()> {
-        let (site, mut state) = (&self.0.site, file.state.lock().await);
-        state.observe(site, &site.view());
-        if state.holders.is_empty() && public.is_some() {
-            // A hold needs a release to end it. One that is under way waits for the turn.
-            state.holders.extend(self.mappers_of(file).iter().map(|handle| handle.id));
-        }
-        if state.holders.is_empty() || !state.shown {
-            return Ok(());
-        }
-        let (role, Item { ino, mtime, seen, .. }) = (self.role_of(&state.item), state.item.clone());
-        let (writing, claim) = (writing(&mut state, role, is_asked), role.claims && public.is_some());
-        let (built_on, held_by) = (Some(state.base()), Some(site.node()));
-        let save = Save {
-            built_on,
-            manner: Manner::Append,
-            basis: Some(seen.into()),
-            held_by,
-            writing,
-            public,
-            claim,
-            ..Save::new(ino, state.base(), mtime)
+    /// What `unsaved` makes of `base`, durable on a majority, though it is no version of any file.
+    pub(super) async fn build_apart(&self, unsaved: &Unsaved, base: Content) -> Result<Saved> {
+        let base = if unsaved.stage.replaces_all() { Content::EMPTY } else { base };
+        let built = match self.build(unsaved.uid, base, base.size, unsaved.stage.clone()).await {
+            Ok(built) => built.ok_or(Errno::INVAL)?,
+            Err(Unbuilt::BaseIsGone) => return Err(BytesError::Lost.errno()),
+            Err(Unbuilt::Failed(errno)) => return Err(errno),
         };
-        // What is shown of a database comes from its log, which others may have recovered and removed since.
-        let is_stopped = || site.lost_locks().iter().any(|lost| Some(lost.file) == state.database);
-        let uid = state.saver.unwrap_or(state.item.attrs.uid);
-        let call = self.call_unless(is_stopped, uid, Call::Save(save), Cargo::default());
-        // If it fails, another node has saved or removed the file since, and has said what became of it.
-        if call.await?.is_ok() {
-            state.progress.told = writing;
-        }
-        state.observe(site, &site.view());
-        Ok(())
-    }
-
-    pub(crate) async fn save_if_written(&self, file: &OpenFile, turn: &Turn<'_>) -> Result<()> {
-        let is_unsaved = file.state.lock().await.unsaved.is_some();
-        if is_unsaved { self.save(file, turn, Occasion::Unasked).await } else { Ok(()) }
+        self.secure_save(unsaved.uid, &built).await.map_err(Cause::errno)?;
+        Ok(built)
     }
 
     /// Makes new content in this node's store, out of `sources` that may have to be fetched from another.
@@ -491,112 +423,22 @@ impl FileSystem {
             self.0.files.note_number(file.ino, state.item.ino);
             self.0.writers.lock().closed(state.item.ino, site.stopwatch());
         }
-        if occasion == Occasion::Sync {
-            state.holders.clear();
-            state.progress.begin_again();
-        } else {
-            state.progress.closed_at = (occasion == Occasion::Close).then(Instant::now);
-            state.holders.retain(|holder| !writers.contains_key(holder));
-            state.holders.extend(writers.keys());
-        }
+        state.note(Event::Done(Action::Save { writing: occasion.writing, finishes: occasion.finishes }));
         let rows = site.view();
         let view = rows.tree();
         // Another site may have taken the name back already.
-        let by_real_name = by_real_name && !state.has_lost_no_name;
-        let at =
-            if by_real_name { view.locate_original(state.item.ino) } else { view.locate(state.item.ino) };
+        state.by_real_name = by_real_name && !state.has_lost_no_name;
+        let at = if state.by_real_name {
+            view.locate_original(state.item.ino)
+        } else {
+            view.locate(state.item.ino)
+        };
         if let Some(at) = at {
             let name = Address::new(&rows, &at, |_| None);
             let editors = Vec::from_iter(writers.into_values().flatten());
             editors.iter().for_each(|editor| self.0.editors.lock().saw(Some(*editor), name, seen, Tie::Used));
-            state.held_save = (occasion != Occasion::Sync).then_some(HeldSave { editors, name, seen, body });
+            state.held_save = (!occasion.finishes).then_some(HeldSave { editors, name, seen, body });
         }
-    }
-
-    /// Takes a released handle out of the file's affairs.
-    pub(crate) async fn let_go(&self, handle: &Handle, turn: &Turn<'_>) {
-        self.keep_commits_of_removed_log(&handle.file, turn).await;
-        let is_shared_half = self.take_over_broken_rewrite(handle, turn).await;
-        let mut state = handle.file.state.lock().await;
-        let was_refused =
-            state.refusal_of(handle.id).is_some() || state.check_whole(handle.id, Occasion::Close).is_err();
-        self.leave_unsaved_writes(handle, &mut state);
-        let has_failed = state.abandoned.remove(&handle.id).is_some() || was_refused;
-        // What earlier closes saved of a file that it had emptied was only a beginning.
-        let has_emptied =
-            state.progress.began_afresh(handle.id) && state.progress.change() == Change::Rewritten;
-        let is_broken_off = has_failed
-            && (state.progress.told.fate == Fate::SetAside || has_emptied && state.database.is_none());
-        self.stop_holding(handle, state, turn, is_broken_off || is_shared_half).await;
-        self.forget_idle_database(&handle.file).await;
-    }
-
-    /// What `handle` has written is as finished as it will be.
-    pub(crate) async fn stop_holding(
-        &self,
-        handle: &Handle,
-        mut state: MutexGuard<'_, State>,
-        _: &Turn<'_>,
-        is_broken_off: bool,
-    ) {
-        if !is_broken_off && state.holders.contains(&handle.id) && state.database.is_none() {
-            // An empty file that no close has saved is only the beginning of another descriptor's output.
-            let is_whole = state.base().size > 0 || !state.progress.told.is_unasked;
-            let is_stranger = |other| handle.strangers.lock().contains(&other);
-            let wiped_out =
-                if is_whole { state.progress.note_finished(handle.id, is_stranger) } else { Vec::new() };
-            state.holders.retain(|holder| !wiped_out.contains(holder));
-        }
-        let ino = state.item.ino;
-        let was_last = state.holders == [handle.id];
-        let held_save = state.held_save.take_if(|_| was_last);
-        state.progress.includes_save &= !was_last;
-        state.holders.retain(|holder| *holder != handle.id);
-        let is_finished = state.progress.forget(handle.id)
-            && !is_broken_off
-            && state.progress.change() < Change::Grown
-            && state.item.attrs.xattrs.contains_key(UNFINISHED_XATTR);
-        drop(state);
-        if is_finished {
-            self.mark_unfinished(handle.uid, &handle.file, false).await;
-        }
-        if was_last && is_broken_off {
-            drop(self.0.site.call(handle.uid, Call::Break { ino, node: self.0.site.node() }).await);
-        } else if was_last {
-            self.end_hold(handle.uid, ino).await;
-        }
-        held_save.into_iter().for_each(|save| self.note_final_version(ino, save));
-    }
-
-    /// Ends this node's hold on what has been saved, though the file stays open.
-    pub(crate) async fn let_other_sites_see(&self, file: &OpenFile, _: &Turn<'_>) {
-        let mut state = file.state.lock().await;
-        (state.progress.kept_since, state.progress.closed_at) = (None, None);
-        state.progress.includes_save = false;
-        let (uid, ino, holders) = (state.item.attrs.uid, state.item.ino, std::mem::take(&mut state.holders));
-        drop(state);
-        if !holders.is_empty() {
-            self.end_all_holds(uid, ino).await;
-        }
-    }
-
-    /// Like [`Self::let_other_sites_see`], when a program has as good as said that the file is whole.
-    pub(crate) async fn call_whole(&self, file: &OpenFile, turn: &Turn<'_>) {
-        file.state.lock().await.progress.begin_again();
-        self.let_other_sites_see(file, turn).await;
-    }
-
-    /// Other programs here may hold a file under the numbers of equal ones that it has merged with.
-    async fn end_all_holds(&self, uid: u32, ino: Ino) {
-        let numbers = self.0.site.view().tree().numbers_of(ino);
-        for ino in numbers.into_iter().filter(|other| *other != ino).chain([ino]) {
-            self.end_hold(uid, ino).await;
-        }
-    }
-
-    pub(crate) async fn end_hold(&self, uid: u32, ino: Ino) {
-        // It can fail only if the file is gone, and its hold with it.
-        drop(self.0.site.call(uid, Call::Release { ino, node: self.0.site.node() }).await);
     }
 }
 
@@ -604,28 +446,4 @@ impl FileSystem {
 pub(crate) fn right_of_way(file: Ino) -> Lock {
     let (family, mode) = (Family::RightOfWay, Mode::Exclusive);
     Lock { file, place: None, family, owner: 0, pid: 0, uid: 0, range: 0..=0, mode }
-}
-
-fn writing(state: &mut State, role: Role, is_asked: bool) -> Writing {
-    state.database = role.database.or(state.database);
-    let is_not_the_end = !is_asked
-        || state.progress.outlives_closes
-        || state.unfinished_writers().any(|writer| state.progress.is_half_way(writer));
-    let fate = match role.companion {
-        Some(_) if role.is_disposable || state.size() == 0 => Fate::Dropped,
-        // A database can recover from any state of its files, so none is half of a rewrite.
-        _ if state.database.is_some() => Fate::Kept,
-        _ if state.progress.change() == Change::Rewritten && is_not_the_end => Fate::SetAside,
-        _ if state.progress.change() == Change::Grown && is_not_the_end => Fate::Unfinished,
-        _ => Fate::Sealed,
-    };
-    let is_finished = is_asked && fate == Fate::Sealed && state.progress.is_closed_by_all();
-    let includes_save = state.progress.includes_save && fate.is_half();
-    Writing {
-        is_unasked: !is_asked,
-        includes_save,
-        is_finished,
-        fate,
-        only_patches: state.progress.only_patches(),
-    }
 }

@@ -41,7 +41,7 @@ pub(crate) async fn release_strays(site: Site, files: OpenFiles, creating: Arc<R
             let (uid, ino) = (item.attrs.uid, item.ino);
             let file = files.get_or_open(&site, item, rows.position());
             let Ok(_turn) = file.turn.try_lock() else { continue };
-            if !file.state.lock().await.holders.is_empty() {
+            if file.state.lock().await.progress.is_held() {
                 continue;
             }
             // A merged file may be held under any of its numbers.
@@ -63,7 +63,7 @@ fn drop_those_in_use(held: &mut Vec<Item>, rows: &View, files: &OpenFiles) {
     let mut inos = Vec::new();
     for file in files.all() {
         match file.state.try_lock() {
-            Ok(state) if state.holders.is_empty() => {}
+            Ok(state) if !state.progress.is_held() => {}
             Ok(state) => inos.push(state.item.ino),
             Err(_) => inos.push(file.ino),
         }

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
+use hawser_file_state::{Event, SAVE_AFTER, Write};
+
 use crate::callers::process::Process;
 use crate::error::Cause;
 use crate::file_system::now;
@@ -12,8 +14,6 @@ use crate::locks::lost::Program;
 use crate::open::file::{State, Unsaved};
 use crate::open::handles::Handle;
 use crate::open::page_copies::TwinsOf;
-use crate::open::progress::{Change, SAVE_AFTER};
-use crate::open::save::Occasion;
 use crate::open::stage::Stage;
 use crate::{Caller, Edit, Errno, FileSystem, HandleId, Result};
 
@@ -27,6 +27,32 @@ enum Source {
     Call { drop_set_id: bool },
     /// The kernel is writing a page back. No program hears of a refusal, and all that share the page would lose it.
     Mapping,
+}
+
+impl Edit {
+    /// Whether it changes or cuts any of a file's first `size` bytes.
+    fn overwrites(&self, size: u64) -> bool {
+        self.range(size).start < size
+    }
+
+    /// As the state machine knows it, if the file has `size` bytes.
+    fn as_write(&self, size: u64) -> Write {
+        match *self {
+            Self::Append(ref data) => Write::Append(data.len() as u64),
+            Self::Truncate(to) => Write::Truncate(to),
+            Self::Grow(to) => Write::Grow(to),
+            Self::Write { .. } | Self::Zero(_) => Write::At(self.range(size)),
+        }
+    }
+}
+
+impl State {
+    /// `edit` has failed, which may leave the file short of what its program means it to have.
+    pub fn note_refusal(&mut self, handle: HandleId, edit: &Edit, error: Errno) {
+        if !self.is_built_on() {
+            self.note(Event::Refuse(handle, edit.as_write(self.size()), error.raw_os_error()));
+        }
+    }
 }
 
 impl FileSystem {
@@ -80,10 +106,14 @@ impl FileSystem {
     async fn write(&self, handle: &Handle, edit: Edit, source: Source, was: &[Option<u8>]) -> Result<()> {
         let _writing = self.0.writing.read().await;
         let written = self.try_write(handle, edit.clone(), source, was).await;
-        handle.file.state.lock().await.progress.note_outcome(handle.id, &edit, written);
-        if written.is_err() {
+        if let Err(error) = written {
+            let mut state = handle.file.state.lock().await;
+            if matches!(edit, Edit::Write { .. } | Edit::Append(_)) {
+                state.note_refusal(handle.id, &edit, error);
+            }
             // The kernel puts a write in its cache before it asks, and leaves it there when refused.
-            handle.file.state.lock().await.pages.outdate();
+            state.pages.outdate();
+            drop(state);
             self.refresh(&handle.file);
         }
         written
@@ -99,7 +129,6 @@ impl FileSystem {
         }
         let turn = file.turn.lock().await;
         self.discard_unlocked_writes(file, &turn).await;
-        self.finish_closed_save(file, &edit, &turn).await;
         self.drop_privileges(handle.writer(), file, source == Source::Call { drop_set_id: true }).await?;
         let mut state = file.state.lock().await;
         if let Some(index) = &mut state.index {
@@ -136,7 +165,7 @@ impl FileSystem {
         self.admit_edit(handle, &mut state, &edit).await?;
         if state.unsaved.as_ref().is_some_and(|unsaved| !unsaved.stage.takes(&edit)) {
             drop(state);
-            self.save(file, &turn, Occasion::StageFull).await?;
+            self.empty_stage(file, &turn).await?;
             state = file.state.lock().await;
         }
         let grant = match source {
@@ -148,7 +177,7 @@ impl FileSystem {
                 Some(grant)
             }
         };
-        if Change::by(&edit, state.base().size) == Change::Rewritten {
+        if edit.overwrites(state.base().size) {
             self.announce_overwrite(file.ino, &mut state, handle.author()).await;
         }
         let is_late = self.store_covers_later_save(&state, &edit, was).await;
@@ -187,7 +216,7 @@ impl FileSystem {
             state.observe(&self.0.site, &rows);
             state.as_truncated(&rows)
         });
-        let (now, change) = (now(), Change::by(edit, state.size()));
+        let (now, size) = (now(), state.size());
         let (changed, base) = (edit.range(state.size()), state.base());
         // A store may have been made long before its page is written back.
         let may_precede_removal = state.unsaved.as_ref().is_some_and(|it| it.may_precede_removal)
@@ -243,7 +272,7 @@ impl FileSystem {
             Edit::Truncate(_) => unsaved.overwritten.remove(changed.clone()),
             _ => {}
         }
-        unsaved.overwrites |= Change::by(edit, base.size) == Change::Rewritten;
+        unsaved.overwrites |= edit.overwrites(base.size);
         unsaved.by_real_name |= handle.by_real_name;
         unsaved.is_mapped |= source == Source::Mapping;
         unsaved.may_precede_removal = may_precede_removal;
@@ -251,30 +280,16 @@ impl FileSystem {
         if source == Source::Mapping {
             unsaved.programs.extend(self.mappers_of(&handle.file).iter().map(|mapper| mapper.opener()));
         }
-        let is_first = !handle.has_written.swap(true, Ordering::Relaxed);
-        if is_first {
+        if !handle.has_written.swap(true, Ordering::Relaxed) {
             self.0.writers.lock().began(handle.file.ino);
         }
         // A process that only appends has not seen what is before its own lines.
         let blind = !handle.knows_content.load(Ordering::Relaxed) && !handle.access.truncate;
-        let is_by_opener = source != Source::Mapping && handle.writer().id == handle.opener().id;
-        state.progress.note(handle.id, change, is_by_opener);
-        if appends && changed.start == 0 {
-            state.progress.note_first_append(handle.id);
-        }
-        state.progress.note_extent(handle.id, edit, is_by_opener);
-        if source == Source::Mapping {
-            state.progress.note_write_back(handle.id);
-        } else {
-            state.progress.note_place(handle.id, &changed, is_first);
-        }
         unsaved.writers.insert(handle.id, handle.editor().filter(|_| !blind));
-        state.refused_close.take_if(|_| source != Source::Mapping);
-        if empties {
-            *handle.strangers.lock() = self.strangers_to(handle, state);
-            state.progress.note_fresh_start(handle.id);
-        }
-        state.progress.note_partners(handle.id, handle.opener().id);
+        let write =
+            if source == Source::Mapping { Write::Page(changed.clone()) } else { edit.as_write(size) };
+        state.note(Event::Write(handle.id, write, size));
+        state.unshared_since.get_or_insert_with(Instant::now);
         match edit {
             _ if source == Source::Mapping || changed.is_empty() => {}
             Edit::Write { .. } | Edit::Append(_) if handle.bypasses_cache => state.pages.bypass(changed),
@@ -312,7 +327,7 @@ impl FileSystem {
             && let Err(error) =
                 self.0.site.admit(caller.uid, range.end - size.max(range.start)).await.map_err(Cause::errno)
         {
-            file.state.lock().await.progress.note_no_room(id, error);
+            file.state.lock().await.note_refusal(id, &Edit::Grow(range.end), error);
             return Err(error);
         }
         let end = if keep_size { range.end.min(size) } else { range.end };

@@ -8,11 +8,7 @@
 use crate::callers::connections::Socket;
 use crate::callers::inquiry::Inquiry;
 use crate::callers::process::Process;
-use crate::open::file::State;
-use crate::open::handles::Handle;
-use crate::open::progress::Change;
-use crate::open::save::Occasion;
-use crate::{Caller, Errno, FileSystem, HandleId};
+use crate::{Caller, FileSystem, HandleId};
 
 impl FileSystem {
     /// Finds the connection of a `client` that is new to this node.
@@ -32,51 +28,14 @@ impl FileSystem {
         else {
             return;
         };
-        let file = &handle.file;
-        let has_changed = file.state.lock().await.progress.has_changed(id);
-        if !has_changed || !(caller.uid == 0 && handle.uid != 0 || self.has_lost_connection(client).await) {
+        let has_written = handle.file.state.lock().await.progress.has_written(id);
+        if !has_written || !(caller.uid == 0 && handle.uid != 0 || self.has_lost_connection(client).await) {
             return;
         }
-        let (turn, mut state) = (self.turn_to_save(file).await, file.state.lock().await);
-        if !self.leaves_half(&handle, &state) {
-            return;
-        }
-        state.progress.set_half_way(id, true);
-        let has_only_grown = state.progress.change() == Change::Grown;
-        let began_afresh = state.progress.began_afresh(id);
-        drop(state);
-        tracing::warn!(ino = file.ino.0, "a client of Samba's has left a file half written");
-        let is_saved = self.save(file, &turn, Occasion::Unasked).await.is_ok();
-        if !is_saved || !has_only_grown {
-            file.state.lock().await.abandoned.entry(id).or_insert(Errno::IO);
-        }
-        if has_only_grown {
-            self.mark_unfinished(handle.uid, file, true).await;
-            // Or its going would take the mark away again.
-            file.state.lock().await.progress.forget(id);
-        }
-        let state = file.state.lock().await;
-        let (at, half) = (self.0.site.view().tree().locate(state.item.ino), state.base());
-        drop(state);
-        self.let_go(&handle, &turn).await;
-        if let Some(at) = at.filter(|_| is_saved) {
+        let at = self.0.site.view().tree().locate(handle.file.ino);
+        if let Some((at, (half, began_afresh))) = at.zip(self.abandon(&handle).await) {
             self.note_broken_off(&handle, &at, half, began_afresh).await;
         }
-    }
-
-    fn leaves_half(&self, handle: &Handle, state: &State) -> bool {
-        let (progress, id) = (&state.progress, handle.id);
-        let is_partner =
-            |it: &Handle| it.file.ino == handle.file.ino && it.may_write() && it.process != handle.process;
-        // Those who share a file of records have built on one another's, which must not be taken from under them.
-        let is_shared = progress.shares_records(id)
-            || !progress.began_afresh(id) && !self.0.handles.those(is_partner).is_empty();
-        progress.unfinished().any(|writer| writer == id)
-            && (progress.is_half_way(id) || progress.began_afresh(id))
-            && (state.size() > 0 || state.is_emptied())
-            && state.database.is_none()
-            && !is_shared
-            && !handle.file.is_unlinked(&self.0.site, state)
     }
 
     async fn has_lost_connection(&self, client: Process) -> bool {

@@ -4,6 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use hawser_content::{Saved, Store};
+use hawser_file_state::Event;
 use hawser_model::{Body, Content, Name};
 use hawser_replica::{Command, Refusal};
 use hawser_tree::{Call, CallError, Companion, Ino, Item, NO_NODE, Plan, Save};
@@ -12,9 +13,8 @@ use tokio::time::sleep;
 use super::{journal, wal};
 use crate::error::Cause;
 use crate::file_system::{Shared, now};
-use crate::open::file::OpenFile;
+use crate::open::file::{OpenFile, Turn};
 use crate::open::handles::Handle;
-use crate::open::save::{Occasion, Turn};
 use crate::{Errno, FileSystem, Result};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -57,10 +57,7 @@ impl FileSystem {
         let Some(database) = database.and_then(|database| self.0.files.get(database.ino)) else {
             return Ok(());
         };
-        let turn = database.turn.lock().await;
-        self.save(&database, &turn, Occasion::Close).await?;
-        self.call_whole(&database, &turn).await;
-        Ok(())
+        self.tell(&database, &database.turn.lock().await, Event::FinishAll).await
     }
 
     /// Call it before a close gives up the locks on a database or its index. Whoever comes next must find all
@@ -78,7 +75,7 @@ impl FileSystem {
     /// Call it when a lock or a hold has ended. Once SQLite has done with a database, whoever writes it next has no journal to repair it.
     pub(crate) async fn forget_idle_database(&self, file: &OpenFile) {
         let mut state = file.state.lock().await;
-        let is_whole = state.is_database_itself() && state.holders.is_empty() && state.unsaved.is_none();
+        let is_whole = state.is_database_itself() && !state.progress.is_held() && state.unsaved.is_none();
         if is_whole && !self.0.site.is_locked_here(file.ino) {
             state.database = None;
         }
@@ -101,11 +98,10 @@ impl FileSystem {
     /// If the release of `handle` would let other sites see a part of a database that is in use, puts that off until
     /// it no longer is, and returns true.
     pub(crate) async fn let_go_with_database(&self, handle: &Arc<Handle>, _: &Turn<'_>) -> bool {
-        let mut state = handle.file.state.lock().await;
+        let state = handle.file.state.lock().await;
         // Files that are only being copied here must stay just as they are.
         let Some(locked) = state.database else { return false };
-        self.leave_unsaved_writes(handle, &mut state);
-        if state.holders != [handle.id] || self.database_with_companion(&state.item).is_none() {
+        if !state.progress.holders().eq([handle.id]) || self.database_with_companion(&state.item).is_none() {
             return false;
         }
         let (fs, handle, ino) = (self.clone(), handle.clone(), state.item.ino);

@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use hawser_file_state::Event;
 use hawser_model::Content;
 use hawser_site::Family;
 use hawser_tree::{Companion, Ino, Item};
@@ -60,6 +61,18 @@ pub(crate) struct Role {
     /// It holds this site's transactions. A site that has only cleared up after another's crash must not
     /// take the name from that, and a conflict copy that is used as such stays one.
     pub claims: bool,
+}
+
+impl Role {
+    /// What an `fsync` through `handle` means, if the file is a database or a companion.
+    pub fn sync(self, handle: &Handle, state: &State) -> Option<Event> {
+        // A database's writer may have been killed, and its journal has yet to be rolled back.
+        let is_bystander = !handle.has_part_in(state);
+        if !self.stays_here && !(is_bystander && state.is_database_itself()) {
+            return state.database.map(|_| Event::FinishAll);
+        }
+        Some(if is_bystander && state.unsaved.is_some() { Event::Flush } else { handle.closing(state) })
+    }
 }
 
 /// Whether this is the lock that SQLite holds on a database for as long as it reads.
@@ -157,7 +170,7 @@ impl FileSystem {
     /// If it is time, lets other sites see the database with the commits that are in its log, `wal`.
     pub(crate) async fn share_commits(&self, wal: &OpenFile, now: Instant) {
         let state = wal.state.lock().await;
-        let is_due = state.progress.kept_since.is_some_and(|since| since + SHARE_AFTER <= now)
+        let is_due = state.unshared_since.is_some_and(|since| since + SHARE_AFTER <= now)
             || state.unsaved.as_ref().is_some_and(|unsaved| unsaved.due <= now);
         drop(state);
         let Some(database) = self.database_using(wal).await.filter(|_| is_due) else {
@@ -169,8 +182,8 @@ impl FileSystem {
             tracing::warn!(ino = database.ino.0, "a database's latest commits wait for other sites: {error}");
         }
         let mut state = wal.state.lock().await;
-        if state.progress.kept_since.is_some() || shared.is_err() {
-            state.progress.kept_since = Some(began + began.elapsed() * REST_PER_WORK);
+        if state.unshared_since.is_some() || shared.is_err() {
+            state.unshared_since = Some(began + began.elapsed() * REST_PER_WORK);
         }
     }
 
@@ -190,12 +203,12 @@ impl FileSystem {
         self.save_if_written(database, &turn).await?;
         let (old, log) = (database.state.lock().await.base(), wal.state.lock().await.base());
         let _pins = [old, log].map(|content| site.content().pin(content));
-        wal.state.lock().await.progress.kept_since = None;
+        wal.state.lock().await.unshared_since = None;
         let committer = wal.state.lock().await.saver;
         drop(wal_turn);
 
         let mut state = database.state.lock().await;
-        if state.holders.is_empty() && log.size == 0 {
+        if !state.progress.is_held() && log.size == 0 {
             return Ok(());
         }
         state.saver = committer.or(state.saver);

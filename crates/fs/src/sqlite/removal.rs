@@ -13,8 +13,8 @@ use hawser_tree::{At, Call, Companion, Ino, Item, Plan, Save};
 
 use crate::file_system::now;
 use crate::open::file::OpenFile;
+use crate::open::file::Turn;
 use crate::open::handles::Handle;
-use crate::open::save::Turn;
 use crate::{Caller, FileSystem, ToSave};
 
 /// How long a removal waits for the log of a program that has just died to be copied in.

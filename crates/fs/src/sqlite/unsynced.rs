@@ -7,14 +7,14 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use hawser_file_state::Event;
 use hawser_tree::{Companion, Ino};
 
 use super::index::WRITE_LOCK_BYTE;
 use super::pages::{Pages, word};
 use super::wal::FRAME_HEADER_BYTES;
-use crate::open::file::OpenFile;
+use crate::open::file::{OpenFile, Turn};
 use crate::open::handles::Handle;
-use crate::open::save::Turn;
 use crate::{Edit, FileSystem, Result};
 
 /// Whether a write to a log completes a commit `frame`. SQLite writes a frame's header and its page apart.
@@ -62,7 +62,7 @@ impl FileSystem {
         // They may have been thrown away just before that.
         handle.file.state.lock().await.abandoned.get(&handle.id).map_or(Ok(()), |error| Err(*error))?;
         if let Some(database) = database {
-            self.call_whole(&database, &database.turn.lock().await).await;
+            self.tell(&database, &database.turn.lock().await, Event::FinishAll).await?;
         }
         Ok(())
     }

@@ -152,7 +152,8 @@ impl Edit<'_, '_> {
             self.slot(slot).hold_for_no_node(hold);
         } else if fate == Fate::Dropped {
             self.slot(slot).now = None;
-        } else if let Some(aside) = self.set_aside(slot, &hold, Ending::NodeLost(node)).filter(|_| may_return) {
+        } else if let Some(aside) = self.set_aside(slot, &hold, Ending::NodeLost(node)).filter(|_| may_return)
+        {
             self.suspend(node, hold, aside);
         }
     }

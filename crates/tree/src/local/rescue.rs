@@ -64,11 +64,13 @@ impl View<'_> {
         if !hold.writing.fate.is_half() {
             return None;
         }
-        let whole = slot.public().filter(|it| hold.may_fall_back_to(it)).map(|face| earlier(&face, &face.attrs));
+        let whole =
+            slot.public().filter(|it| hold.may_fall_back_to(it)).map(|face| earlier(&face, &face.attrs));
         let closed = hold.overwritten_closes().filter(|closed| closed.face.body != file.body);
         let closed = closed.map(|it| earlier(&it.face, &self.attrs_of_copy(it, file.place.parent)));
         let mut copies = Vec::from_iter(closed.chain([file.clone()]));
-        copies.retain(|it| it.body.bytes_apart().is_some() && whole.iter().all(|whole| whole.body != it.body));
+        copies
+            .retain(|it| it.body.bytes_apart().is_some() && whole.iter().all(|whole| whole.body != it.body));
         Some((whole, self.name_as_unfinished(file, copies)?))
     }
 

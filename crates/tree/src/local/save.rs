@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use hawser_model::{
-    Action, AttrChange, Attrs, Body, Level, MEMBER_XATTR, Name, ObjectId, Op, Passage, Place, Seen, SiteId, Time,
+    Action, AttrChange, Attrs, Body, Level, MEMBER_XATTR, Name, ObjectId, Op, Passage, Place, Seen, SiteId,
+    Time,
 };
 
 use super::edit::{Edit, Inode, Source};
@@ -153,7 +154,21 @@ impl Edit<'_, '_> {
             |seen: Option<Seen>| seen.zip(view.branch_of(seen?).filter(|it| !it.head.body.is_directory()));
         let remembered = known(read).filter(|it| self.source == Source::Basis && is_this_file(it));
         let Some((basis, branch)) = remembered.or_else(|| known(handles)) else {
-            return self.save_afresh(save, last.ok_or(CallError::Forgotten)?);
+            let last = last.ok_or(CallError::Forgotten)?;
+            // It was set aside while it was empty, and goes on to replace what it had set out to.
+            let Some(restored) = view
+                .restored_in_place_of(self.by.uid, last)
+                .filter(|it| save.reclaim && self.may_displace(it, save))
+            else {
+                return self.save_afresh(save, last);
+            };
+            let (dir, attrs) = (
+                self.directory_of(&restored),
+                attrs_through_handle(Some(last.attrs.clone()), &restored.attrs()),
+            );
+            let slots = self.slots_to_save(&dir, &restored);
+            self.put(&dir, &slots, &brought_back(save.ino, with_own_changes(attrs, save), save));
+            return Ok(save.ino);
         };
         let record = view.record(basis.object);
         let line = branch.fork.map_or(basis.object.0, |(first, _)| first);

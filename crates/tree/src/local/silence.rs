@@ -82,7 +82,8 @@ impl Tree<'_> {
     }
 
     fn forget_suspended(&mut self, node: Option<NodeId>) -> Vec<Suspended> {
-        let all = Vec::from_iter(self.view().suspended().filter(|it| node.is_none_or(|node| node == it.node)));
+        let all =
+            Vec::from_iter(self.view().suspended().filter(|it| node.is_none_or(|node| node == it.node)));
         all.iter().for_each(|it| self.txn.delete(Table::Meta, it.key()));
         all
     }
@@ -111,14 +112,16 @@ impl Edit<'_, '_> {
         let view = self.tree.view();
         let copy = view.thing(file.ino).ok();
         let place = match &copy {
-            Some(copy) => copy.original_name().filter(|_| unfinished_by(copy.leader()) == Some(node)).map(|name| Place {
-                parent: copy.leader().place.parent,
-                name: name.clone(),
-            }),
+            Some(copy) => copy
+                .original_name()
+                .filter(|_| unfinished_by(copy.leader()) == Some(node))
+                .map(|name| Place { parent: copy.leader().place.parent, name: name.clone() }),
             None => is_hidden.then(|| file.place.clone()),
         };
         // Somebody has renamed, removed or rewritten the copy, or removed its directory.
-        let Some((dir, place)) = place.and_then(|it| Some((view.directory_of(it.parent)?, it))) else { return };
+        let Some((dir, place)) = place.and_then(|it| Some((view.directory_of(it.parent)?, it))) else {
+            return;
+        };
         let replaced = stand_in.and_then(|was| Some((view.still_standing_in(&was)?, was.attrs)));
         let is_taken = replaced.is_none() && view.thing_named(&dir, &place.name).is_some();
         if is_taken && copy.is_some() {
@@ -142,7 +145,8 @@ impl Edit<'_, '_> {
         (hold.shared, hold.public, hold.public_attrs) = (since.shared, None, None);
 
         if let Some((replaced, attrs_then)) = replaced {
-            let (dir, Face { seen, body, mtime, attrs, .. }) = (self.directory_of(&replaced), replaced.leader().clone());
+            let (dir, Face { seen, body, mtime, attrs, .. }) =
+                (self.directory_of(&replaced), replaced.leader().clone());
             let slots = self.slots_to_save(&dir, &replaced);
             self.reclaim_number(seen, ino);
             inode.attrs = with_changes_since(&attrs_then, &attrs, &inode.attrs);

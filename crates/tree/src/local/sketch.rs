@@ -259,7 +259,9 @@ pub(super) fn notes(attrs: &Attrs) -> impl Iterator<Item = (&Vec<u8>, &Vec<u8>)>
 /// The attributes that a file has `now`, for the bytes that it had `earlier`. It keeps its notes, unless their owner may not read those.
 fn with_rights_of(earlier: &Attrs, now: &Attrs) -> Attrs {
     let mut attrs = now.no_wider_than(earlier);
-    notes(earlier).filter(|(name, _)| !now.xattrs.contains_key(*name)).for_each(|(name, _)| _ = attrs.xattrs.remove(name));
+    notes(earlier)
+        .filter(|(name, _)| !now.xattrs.contains_key(*name))
+        .for_each(|(name, _)| _ = attrs.xattrs.remove(name));
     if attrs.uid == 0 || [&[][..], &[now.gid]].iter().all(|groups| now.grants(attrs.uid, groups, 0o4)) {
         notes(now).for_each(|(name, value)| _ = attrs.xattrs.insert(name.clone(), value.clone()));
     }

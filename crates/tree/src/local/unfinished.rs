@@ -15,7 +15,7 @@ use crate::shown::face::Face;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, load};
 use crate::view::Thing;
-use crate::{Ino, Manner, Overwrites, Save, UNFINISHED_XATTR, View, is_lock_name};
+use crate::{Ino, LastShown, Manner, Overwrites, Save, UNFINISHED_XATTR, View, is_lock_name};
 
 /// Why a version will not be finished.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,6 +63,12 @@ impl View<'_> {
         load(self.rows, Table::Unlinked, undone_key(begun)) == Some(Undone { begun, by, restored })
     }
 
+    /// The file that has had its name back since the user's version was `last` shown, unless it has been saved since.
+    pub(super) fn restored_in_place_of(&self, by: u32, last: &LastShown) -> Option<Thing> {
+        let file = self.thing_named(&self.directory_of(last.place.parent)?, &last.place.name)?;
+        file.faces.iter().any(|face| self.was_undone(by, last.seen, face.seen)).then_some(file)
+    }
+
     /// Whether [`crate::Call::Share`] would let other sites have all that the site has of a held file.
     pub fn can_share(&self, ino: Ino) -> bool {
         self.level() >= Level::UNFINISHED_FILES
@@ -104,7 +110,8 @@ impl Edit<'_, '_> {
         let mut unfinished = self.take(&[slot]);
         if let Some(stand_in) = &mut stand_in {
             // A handle that outlives its hold must never add its writes to the old bytes.
-            *(if may_be_open { &mut stand_in.ino } else { &mut unfinished.ino }) = self.tree.header.next_ino();
+            *(if may_be_open { &mut stand_in.ino } else { &mut unfinished.ino }) =
+                self.tree.header.next_ino();
             self.slot(slot).now = Some(stand_in.clone());
         }
         let is_somebodys_work = match &stand_in {
@@ -139,7 +146,13 @@ impl Edit<'_, '_> {
     }
 
     /// Puts what was `closed` beside `file`, unless that or its last `whole` version has the same bytes.
-    fn copy_close(&mut self, file: &Face, closed: &Unseen, whole: Option<&Face>, (node, is_taken): (NodeId, bool)) {
+    fn copy_close(
+        &mut self,
+        file: &Face,
+        closed: &Unseen,
+        whole: Option<&Face>,
+        (node, is_taken): (NodeId, bool),
+    ) {
         let Face { body, mtime, .. } = closed.face.clone();
         if body.bytes_apart().is_some() && whole.into_iter().chain([file]).all(|it| it.body != body) {
             let attrs = file.attrs.no_wider_than(&self.tree.view().attrs_of_copy(closed, file.place.parent));
@@ -158,7 +171,8 @@ impl Edit<'_, '_> {
         }
         // Files that had merged are set aside one by one, and make one copy.
         let mut others = self.records.iter().flat_map(|(id, record)| record.faces(*id));
-        let twin = others.find(|it| it.pinned_from.as_ref() == Some(&copy.place.name) && it.merges_with(&copy));
+        let twin =
+            others.find(|it| it.pinned_from.as_ref() == Some(&copy.place.name) && it.merges_with(&copy));
         let name = twin.map_or_else(|| self.free_name(&copy, !is_taken), |twin| twin.place.name);
         self.pin(&[slot], &name);
     }
@@ -255,7 +269,8 @@ impl Edit<'_, '_> {
         }
         for slot in slots {
             if let Some(hold) = &mut self.slot(slot).hold {
-                (hold.shared, hold.writing.is_unasked, hold.writing.includes_save) = (shared.clone(), true, false);
+                (hold.shared, hold.writing.is_unasked, hold.writing.includes_save) =
+                    (shared.clone(), true, false);
             }
         }
         self.urgent = true;
@@ -268,9 +283,14 @@ impl Edit<'_, '_> {
             slots.filter_map(|slot| slot.hold.as_ref()?.shared.as_deref())
         }
         let (view, mut ended) = (self.tree.view(), Vec::new());
-        let goes_on = |ino| self.records.iter().flat_map(|(_, record)| shares(record)).any(|it| it.ino == ino);
+        let goes_on =
+            |ino| self.records.iter().flat_map(|(_, record)| shares(record)).any(|it| it.ino == ino);
         for (id, _) in &self.records {
-            ended.extend(shares(&view.decoded(*id)).filter(|it| !goes_on(it.ino)).filter_map(|it| view.shared_file(it)));
+            ended.extend(
+                shares(&view.decoded(*id))
+                    .filter(|it| !goes_on(it.ino))
+                    .filter_map(|it| view.shared_file(it)),
+            );
         }
         for file in ended {
             if self.still_shows(&file) {
@@ -285,7 +305,8 @@ impl Edit<'_, '_> {
         let view = self.tree.view();
         let is_taken = view.thing_named(&view.directory_of(place.parent)?, &place.name).is_some();
         let (ino, mtime) = (self.tree.header.next_ino(), self.tree.now);
-        let copy = self.add(place.clone(), Inode { ino, body, mtime, attrs: attrs.clone(), hold: None }, None);
+        let copy =
+            self.add(place.clone(), Inode { ino, body, mtime, attrs: attrs.clone(), hold: None }, None);
         self.mark_as_copy(copy, node, is_taken);
         Some(ino)
     }
