@@ -88,7 +88,7 @@ impl Writer {
         let change = match *write {
             Write::Create { replaces: true } => Change::Overwritten,
             Write::Append(_) => Change::Appended,
-            Write::Truncate(to) | Write::Grow(to @ 1..) if to == size => Change::Nothing,
+            Write::Truncate(to @ 1..) | Write::Grow(to @ 1..) if to == size => Change::Nothing,
             Write::Truncate(to) if to < size => Change::Overwritten,
             Write::At(ref range) | Write::Page(ref range) if range.start < size => Change::Overwritten,
             _ => Change::Grown,

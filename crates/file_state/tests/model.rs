@@ -121,6 +121,8 @@ struct Pending {
     edit: Edit,
     /// The file had no bytes.
     was_empty: bool,
+    /// Its handle has since appended the first bytes.
+    begins_log: bool,
     /// The version in which the other handle has emptied the file. From that on, this write is gone.
     wiped_in: Option<usize>,
 }
@@ -128,7 +130,7 @@ struct Pending {
 impl Pending {
     /// Whether a file that has only this write may be half of what its program means.
     fn needs_more(&self) -> bool {
-        self.edit == Edit::Patch || self.edit == Edit::Empty && !self.was_empty
+        self.edit != Edit::Append && !self.begins_log
     }
 }
 
@@ -194,12 +196,20 @@ impl Both {
                     it.wiped_in.get_or_insert(model.written + 1);
                 }
                 // A handle that has only given an empty file a length, and appends the first bytes, keeps a log.
-                let is_log = |it: &Pending| it.by == by && it.was_empty && edit == Edit::Append && was_empty;
+                let is_log =
+                    |it: &Pending| it.by == by && it.wiped_in.is_none() && edit == Edit::Append && was_empty;
                 if model.of(by).all(|it| it.was_empty || it.edit == Edit::Append) {
-                    model.pending.retain(|it| !is_log(it) || it.edit == Edit::Empty);
+                    model.pending.iter_mut().filter(|it| is_log(it)).for_each(|it| it.begins_log = true);
                 }
                 model.written += 1;
-                model.pending.push(Pending { by, version: model.written, edit, was_empty, wiped_in: None });
+                model.pending.push(Pending {
+                    by,
+                    version: model.written,
+                    edit,
+                    was_empty,
+                    begins_log: false,
+                    wiped_in: None,
+                });
                 model.size = match edit {
                     Edit::Empty => 0,
                     Edit::Append => model.size + 2,

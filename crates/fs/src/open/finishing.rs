@@ -50,7 +50,7 @@ impl FileSystem {
     ) -> Result<()> {
         let mut outcome = Ok(());
         loop {
-            let mut state = file.state.lock().await;
+            let state = file.state.lock().await;
             let Some(action) = state.progress.next_action() else { return outcome };
             let done = match action {
                 Action::Save { writing, finishes } if state.unsaved.is_some() => {
@@ -58,23 +58,12 @@ impl FileSystem {
                     self.save(file, turn, Occasion { writing, finishes, is_stage_full }).await
                 }
                 Action::Save { writing, finishes } => {
-                    self.save_nothing_new(file, &mut state, writing, finishes).await
+                    self.save_nothing_new(file, state, writing, finishes).await
                 }
                 Action::Release => self.end_hold(file, state, speaks_for_all).await,
                 Action::BreakOff => self.break_hold(state).await,
-                Action::Discard => {
-                    let reason = state.failed_close.map_or(Errno::IO, |(_, error)| error);
-                    self.discard_writes(file, &mut state, reason);
-                    state.note(Event::Done(action));
-                    Ok(())
-                }
-                Action::Share => {
-                    state.note(Event::Done(action));
-                    let ino = state.item.ino;
-                    let can_share = self.0.site.view().tree().can_share(ino);
-                    self.call_about(state, can_share.then_some(Call::Share(ino))).await;
-                    Ok(())
-                }
+                Action::Discard => self.discard_failed_writes(file, state),
+                Action::Share => self.share(state).await,
             };
             if done.is_err() {
                 file.state.lock().await.note(Event::Failed);
@@ -83,10 +72,24 @@ impl FileSystem {
         }
     }
 
+    fn discard_failed_writes(&self, file: &OpenFile, mut state: MutexGuard<'_, State>) -> Result<()> {
+        let reason = state.failed_close.map_or(Errno::IO, |(_, error)| error);
+        self.discard_writes(file, &mut state, reason);
+        Ok(())
+    }
+
+    async fn share(&self, mut state: MutexGuard<'_, State>) -> Result<()> {
+        state.note(Event::Done(Action::Share));
+        let ino = state.item.ino;
+        let can_share = self.0.site.view().tree().can_share(ino);
+        self.call_about(state, can_share.then_some(Call::Share(ino))).await;
+        Ok(())
+    }
+
     async fn save_nothing_new(
         &self,
         file: &OpenFile,
-        state: &mut State,
+        mut state: MutexGuard<'_, State>,
         writing: Writing,
         finishes: bool,
     ) -> Result<()> {
@@ -95,8 +98,8 @@ impl FileSystem {
             state.note(Event::Skipped);
             return Ok(());
         }
-        let reclaims = !writing.is_unasked && self.has_lost_name(file, state).await;
-        self.restate(state, Restatement { writing, finishes, reclaims, public: None }).await?;
+        let reclaims = !writing.is_unasked && self.has_lost_name(file, &mut state).await;
+        self.restate(&mut state, Restatement { writing, finishes, reclaims, public: None }).await?;
         state.note(Event::Done(Action::Save { writing, finishes }));
         Ok(())
     }

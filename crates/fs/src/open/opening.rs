@@ -145,7 +145,7 @@ impl FileSystem {
         let unchanged = unchanged && !self.may_resume(&handle);
         if access.truncate {
             self.forget_broken_off(&handle);
-            for emptier in [&handle].into_iter().chain(&originals) {
+            for emptier in originals.iter().chain([&handle]) {
                 self.stage(emptier, &mut state, &Edit::Truncate(0)).expect("a truncation needs no room");
             }
         }

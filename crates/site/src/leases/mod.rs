@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::order::{Order, has_suspended_holds};
-use crate::{Cargo, NodeStatus, Position, Site, View, address_of, or_wait};
+use crate::{NodeStatus, Position, Site, View, address_of, or_wait};
 use table::{Standing, Tenancy};
 pub(crate) use table::{Step, apply, tenants};
 
@@ -115,7 +115,8 @@ impl Site {
         or_wait(self.0.log.barrier().await).await;
         // Programs on this node must find their own unfinished files under their names.
         if has_suspended_holds(&self.view(), self.node()) {
-            self.submit_and_show(Order::Nothing, Cargo::default()).await;
+            self.submit(Order::Nothing).await;
+            or_wait(self.0.log.barrier().await).await;
         }
         self.view()
     }

@@ -126,8 +126,10 @@ impl Edit<'_, '_> {
                         hold.holders.iter().map(|(by, _)| *by).find(|by| ![node, NO_NODE].contains(by));
                     self.set_aside(slot, &hold, open_on.map_or(Ending::GivenUp(node), Ending::NodeLost));
                 }
-                None if self.end_hold(slot, |by| ends(face, by)).is_some() => self.unmark(slot, node),
-                None => self.slot(slot).hold.iter_mut().for_each(Hold::call_saved),
+                None => match self.end_hold(slot, |by| ends(face, by)) {
+                    Some(hold) => self.unmark(slot, &hold, node),
+                    None => self.slot(slot).hold.iter_mut().for_each(Hold::call_saved),
+                },
             }
             self.slot(slot).hold.iter_mut().for_each(Hold::forget_finished);
             self.slot(slot).show_log_elsewhere();
@@ -146,7 +148,7 @@ impl Edit<'_, '_> {
     fn leave_unfinished(&mut self, slot: SlotRef, hold: Hold, node: NodeId, may_return: bool) {
         let fate = hold.writing.fate;
         if fate == Fate::Sealed && hold.saved {
-            self.unmark(slot, node);
+            self.unmark(slot, &hold, node);
         } else if fate == Fate::Kept || !fate.is_half() && self.may_be_open_elsewhere(slot) {
             self.keep_name(slot);
             self.slot(slot).hold_for_no_node(hold);

@@ -86,7 +86,7 @@ impl Edit<'_, '_> {
         let is_only_new = present.hold.as_ref().is_some_and(Hold::replaces_nothing)
             && [&present.body, &Body::File(save.content)].iter().all(|body| body.bytes_apart().is_none())
             && self.slot(slots[0]).shown_before().is_some();
-        let overwritten = present.hold.as_ref().and_then(Hold::overwritten_close).cloned();
+        let last_close = present.hold.as_ref().map(|hold| hold.last_close.clone()).unwrap_or_default();
         let mut inode = saved(present, save);
         if let Some(hold) = inode.hold.as_mut().filter(|it| is_only_new && it.writing.fate == Fate::SetAside)
         {
@@ -94,12 +94,19 @@ impl Edit<'_, '_> {
         }
         inode.attrs = with_own_changes(inode.attrs, save);
         if let Some(hold) = &mut inode.hold {
-            let overwrites = save.overwrites != Overwrites::Nothing && save.writing.fate == Fate::SetAside;
-            if hold.last_close == LastClose::Present && overwrites && !save.closes_bytes() {
+            let closed = || {
                 let closed = Face { attrs: file.attrs(), ..file.leader().clone() };
-                hold.last_close = LastClose::Overwritten(Box::new(self.tree.view().unseen(closed)));
-            } else if save.closes_bytes() && self.tree.view().level() >= Level::UNFINISHED_FILES {
-                hold.earlier_close = overwritten.map(Box::new).or(hold.earlier_close.take());
+                Box::new(self.tree.view().unseen(closed))
+            };
+            let is_document = !matches!(save.writing.fate, Fate::Kept | Fate::Dropped);
+            let overwrites =
+                last_close == LastClose::Present && save.overwrites != Overwrites::Nothing && is_document;
+            match last_close {
+                _ if overwrites && !save.closes_bytes() => hold.last_close = LastClose::Overwritten(closed()),
+                _ if !save.closes_bytes() || self.tree.view().level() < Level::UNFINISHED_FILES => {}
+                LastClose::Overwritten(closed) => hold.earlier_close = Some(closed),
+                _ if overwrites => hold.earlier_close = Some(closed()),
+                _ => {}
             }
         }
         let is_set_aside = file.is_copy() && inode.attrs.xattrs.contains_key(UNFINISHED_XATTR);
@@ -399,9 +406,8 @@ impl Edit<'_, '_> {
 fn saved(inode: Inode, save: &Save) -> Inode {
     let hold = save.node().map(|node| {
         let public = Some((inode.body.clone(), inode.mtime));
-        // A save that another node has finished must not become a part of this one, which may be broken off.
-        let earlier = inode.hold.clone().filter(|hold| !hold.writing.is_finished || hold.is_by(node));
-        let mut hold = earlier.unwrap_or(Hold { public, is_log: true, ..Hold::new(node, save.ino, true) });
+        let mut hold =
+            inode.hold.clone().unwrap_or(Hold { public, is_log: true, ..Hold::new(node, save.ino, true) });
         let appends = save.manner == Manner::Append && save.writing.fate == Fate::Sealed;
         hold.is_log = appends && (hold.is_log || !hold.saved && hold.is_by(node));
         // Nobody need wait for nodes that have no byte left in the file.

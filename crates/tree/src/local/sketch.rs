@@ -86,7 +86,7 @@ pub(crate) struct Hold {
     /// Set if the file was created where another had just been.
     #[serde(with = "hawser_model::Added::<5239>")]
     pub predecessor: Option<Box<Predecessor>>,
-    /// What was [`LastClose::Overwritten`] when the latest close came, which need not have been the last either.
+    /// What was closed before the latest close, and is overwritten. That close need not have been the last either.
     #[serde(with = "hawser_model::Added::<6351>")]
     pub earlier_close: Option<Box<Unseen>>,
     /// Set while other sites have some of its bytes under a marked name.
@@ -215,14 +215,15 @@ impl Hold {
         (self.saved || !self.replaces_nothing()) && !self.predecessor.as_deref().is_some_and(has_gone)
     }
 
-    /// See [`LastClose::Overwritten`].
-    pub fn overwritten_close(&self) -> Option<&Unseen> {
-        if let LastClose::Overwritten(closed) = &self.last_close { Some(closed) } else { None }
+    /// See [`LastClose::Overwritten`] and [`Self::earlier_close`].
+    pub fn overwritten_closes(&self) -> impl Iterator<Item = &Unseen> {
+        let last = if let LastClose::Overwritten(closed) = &self.last_close { Some(closed) } else { None };
+        self.earlier_close.iter().chain(last).map(|closed| &**closed)
     }
 
-    /// That, and the close before it.
-    pub fn overwritten_closes(&self) -> impl Iterator<Item = &Unseen> {
-        self.earlier_close.as_deref().into_iter().chain(self.overwritten_close())
+    /// Whether it only keeps the copy of a [silent](super::silence) node's file from other sites.
+    pub fn is_of_copy(&self) -> bool {
+        self.writing.fate == Fate::Sealed && self.writing.is_unasked && !self.is_log
     }
 
     /// A file that has only been created is to outlive its node as it is.

@@ -202,9 +202,9 @@ impl Edit<'_, '_> {
         is_own
     }
 
-    /// Call it when the hold on `slot` has ended well, with that of `node`.
-    pub fn unmark(&mut self, slot: SlotRef, node: NodeId) {
-        if unfinished_by(self.face(slot)) == Some(node) {
+    /// Call it when the `hold` on `slot` has ended well, with that of `node`.
+    pub fn unmark(&mut self, slot: SlotRef, hold: &Hold, node: NodeId) {
+        if !hold.is_of_copy() && unfinished_by(self.face(slot)) == Some(node) {
             self.face(slot).attrs.xattrs.remove(UNFINISHED_XATTR);
         }
     }

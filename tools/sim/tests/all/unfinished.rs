@@ -1,0 +1,421 @@
+//! A program writes a file through the mount's own state machine, while its node pauses or crashes and a colleague works on the file.
+//! Every short sequence of those steps is tried on a real replica.
+
+use std::time::{Duration, Instant};
+
+use hawser_file_state::{Action, Event, FileState, HandleId, LAST_CLOSE_WITHIN, SHARE_AFTER, Write};
+use hawser_model::{AttrChange, Attrs, Body, Name, NodeId, ObjectId, Time};
+use hawser_replica::{Command, Log, Reply};
+use hawser_sim::hostile::{BYSTANDER, Replica};
+use hawser_sim::shown::{Node, Tree, content, describe};
+use hawser_tree::{
+    At, Call, Ino, Item, LastShown, Manner, Overwrites, RenameMode, Save, UNFINISHED_XATTR, View, Writing,
+};
+use rayon::prelude::*;
+
+const LONGEST: usize = 5;
+const NODE: NodeId = NodeId(1);
+const HANDLE: HandleId = HandleId(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Start {
+    Opened,
+    Created,
+    CreatedAgain,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Step {
+    Empty,
+    Write,
+    Close,
+    Sync,
+    /// The staged writes are saved for their age, and so much time passes.
+    Wait(Duration),
+    Silence,
+    /// Somebody waits for the site's saves.
+    ShareSilent,
+    ColleagueRenames,
+    ColleagueCloses,
+    ColleagueSaves,
+}
+
+const STEPS: [Step; 11] = [
+    Step::Empty,
+    Step::Write,
+    Step::Close,
+    Step::Sync,
+    Step::Wait(LAST_CLOSE_WITHIN),
+    Step::Wait(SHARE_AFTER),
+    Step::Silence,
+    Step::ShareSilent,
+    Step::ColleagueRenames,
+    Step::ColleagueCloses,
+    Step::ColleagueSaves,
+];
+
+fn at(dir: Ino, name: &str) -> At {
+    At { dir, name: Name::new(name).unwrap() }
+}
+
+#[derive(Clone)]
+struct Story {
+    steps: (Start, Vec<Step>),
+    site: Replica,
+    dir: Ino,
+    /// The file's real name.
+    name: &'static str,
+    now: Instant,
+    machine: FileState,
+    /// The file as its handle knows it.
+    item: Item,
+    /// What the program has made of it, and what of that is durable.
+    text: String,
+    durable: String,
+    is_staged: bool,
+    has_emptied: bool,
+    is_silent: bool,
+    /// What may have the name at other sites.
+    finished: Vec<Body>,
+    /// The last bytes that the program has closed or synced.
+    saved: Option<String>,
+    /// The colleague has saved while the node was silent.
+    is_contested: bool,
+    /// The colleague has taken the others' rights.
+    is_private: bool,
+}
+
+impl Story {
+    fn begin(start: Start) -> Self {
+        let mut site = Replica::new(BYSTANDER);
+        let mut call = |call| match site.execute(&Command::Call { uid: 0, call }).unwrap() {
+            Reply::Item(item) => Some(item),
+            _ => None,
+        };
+        let create = |at, body, held_by| Call::Create {
+            at,
+            body,
+            attrs: Attrs::new(0o755, 0, 0),
+            held_by,
+            basis: None,
+        };
+        let dir = call(create(at(Ino::ROOT, "work"), Body::Directory, None)).unwrap();
+        let old = Body::File(content("old"));
+        let item =
+            if start == Start::Created { None } else { call(create(at(dir.ino, "f"), old.clone(), None)) };
+        site.execute(&Command::Seal).unwrap();
+        let text = if start == Start::Opened { "old" } else { "" };
+        let mut story = Self {
+            steps: (start, Vec::new()),
+            site,
+            dir: dir.ino,
+            name: "f",
+            now: Instant::now(),
+            machine: FileState::default(),
+            item: item.unwrap_or(dir),
+            text: text.into(),
+            durable: text.into(),
+            is_staged: start != Start::Opened,
+            has_emptied: start != Start::Opened,
+            is_silent: false,
+            finished: vec![old],
+            saved: None,
+            is_contested: false,
+            is_private: false,
+        };
+        if start == Start::CreatedAgain {
+            story.call(Call::Unlink(at(story.dir, "f"), None));
+        }
+        if start != Start::Opened {
+            story.item = story.call(create(at(story.dir, "f"), Body::File(content("")), Some(NODE))).unwrap();
+            story.tell(Event::Write(HANDLE, Write::Create { replaces: start == Start::CreatedAgain }, 0));
+        }
+        story
+    }
+
+    fn view(&self) -> View<'_> {
+        View::new(&self.site.rows)
+    }
+
+    fn execute(&mut self, command: Command) -> Reply {
+        self.site.execute(&command).unwrap_or_else(|error| panic!("{command:?}: {error}: {:?}", self.steps))
+    }
+
+    fn call(&mut self, call: Call) -> Option<Item> {
+        if let Reply::Item(item) = self.execute(Command::Call { uid: 0, call }) { Some(item) } else { None }
+    }
+
+    fn files(&self) -> Vec<Node> {
+        let tree =
+            Tree::read(&self.view()).unwrap_or_else(|violation| panic!("{violation}: {:?}", self.steps));
+        tree.within(self.dir).map(|(_, node)| node.clone()).collect()
+    }
+
+    fn under_name(&self) -> Option<Item> {
+        self.view().lookup(self.dir, &at(self.dir, self.name).name).ok()
+    }
+
+    fn check(&self, holds: bool, what: &str) {
+        let listing =
+            || Vec::from_iter(self.files().iter().map(|it| it.path.clone() + &describe(&it.item.body)));
+        assert!(holds, "{what}: {:?} leaves {:?}", self.steps, listing());
+    }
+
+    /// The node does something, so it is heard again if it was silent.
+    fn wake(&mut self) {
+        if std::mem::take(&mut self.is_silent) {
+            self.execute(Command::NodeBack(NODE));
+        }
+        self.item = self.view().stat(self.item.ino).unwrap_or(self.item.clone());
+    }
+
+    fn save(&mut self, writing: Writing, finishes: bool) {
+        let overwrites = self.has_emptied && !self.durable.is_empty();
+        let save = Save {
+            built_on: Some(content(&self.durable)),
+            manner: if self.has_emptied { Manner::Rewrite } else { Manner::Append },
+            overwrites: if overwrites { Overwrites::All } else { Overwrites::Nothing },
+            basis: Some(self.item.seen.into()),
+            held_by: (!finishes).then_some(NODE),
+            synced_by: finishes.then_some(NODE),
+            reclaim: true,
+            last_shown: Some(Box::new(LastShown::of(&self.item))),
+            writing,
+            ..Save::new(self.item.ino, content(&self.text), Time(0))
+        };
+        self.item = self.call(Call::Save(save)).unwrap();
+        (self.durable, self.is_staged, self.has_emptied) = (self.text.clone(), false, false);
+    }
+
+    /// As `fs/src/open/finishing.rs` does.
+    fn tell(&mut self, event: Event) {
+        self.wake();
+        self.machine.handle(self.now, event);
+        while let Some(action) = self.machine.next_action() {
+            let ino = self.item.ino;
+            match action {
+                Action::Save { writing, finishes } => self.save(writing, finishes),
+                Action::Release if self.item.is_copy => self.save(Writing::default(), true),
+                Action::Release => _ = self.call(Call::Release { ino, node: NODE }),
+                Action::Share => _ = self.call(Call::Share(ino)),
+                Action::BreakOff | Action::Discard => panic!("no write has failed: {:?}", self.steps),
+            }
+            self.machine.handle(self.now, Event::Done(action));
+        }
+    }
+
+    fn close(&mut self) {
+        self.tell(Event::Close { handle: HANDLE, can_map: false, is_empty: self.text.is_empty() });
+    }
+
+    /// Returns false if the step would do nothing.
+    fn take(&mut self, step: Step) -> bool {
+        self.steps.1.push(step);
+        let (size, has_written) = (self.text.len() as u64, self.machine.has_written(HANDLE));
+        match step {
+            Step::Empty if size > 0 => {
+                self.tell(Event::Write(HANDLE, Write::Truncate(0), size));
+                (self.text, self.is_staged, self.has_emptied) = (String::new(), true, true);
+            }
+            Step::Write => {
+                self.tell(Event::Write(HANDLE, Write::At(size..size + 1), size));
+                self.text += &self.steps.1.len().to_string();
+                self.is_staged = true;
+            }
+            Step::Close | Step::Sync if has_written => {
+                if step == Step::Sync {
+                    self.tell(Event::Sync { handles: vec![HANDLE], can_map: false });
+                    self.finished.push(Body::File(content(&self.text)));
+                } else {
+                    self.close();
+                }
+                self.saved =
+                    Some(self.text.clone()).filter(|_| size > 0 || step == Step::Sync).or(self.saved.take());
+                let is_named = self.under_name().is_some_and(|it| it.body == Body::File(content(&self.text)));
+                self.check(is_named || size == 0 && step == Step::Close, "a save has not got the name");
+            }
+            Step::Wait(time) if has_written => {
+                self.now += time;
+                if self.is_staged {
+                    self.tell(Event::Flush);
+                }
+                self.tell(Event::Tick { stays_here: false });
+            }
+            Step::Silence if !self.is_silent && self.machine.is_held() => self.fall_silent(),
+            Step::ShareSilent if self.is_silent && !self.view().held_by(NODE).is_empty() => {
+                self.view().held_by(NODE).into_iter().for_each(|ino| _ = self.call(Call::Share(ino)));
+            }
+            Step::ColleagueRenames
+                if self.name == "f"
+                    && !self.is_contested
+                    && self.under_name().is_some()
+                    && !self.item.is_copy =>
+            {
+                let (from, to, mode) = (at(self.dir, "f"), at(self.dir, "g"), RenameMode::Replace);
+                self.call(Call::Rename { from, to, mode, basis: None, remover: None, just_closed: false });
+                // A rename is durable, and so then is the file that it names.
+                self.finished.extend((self.durable.is_empty()).then_some(Body::File(content(""))));
+                self.name = "g";
+            }
+            Step::ColleagueCloses if !self.is_private && !self.is_contested => {
+                let Some(file) = self.under_name() else { return false };
+                self.call(Call::SetAttrs {
+                    ino: file.ino,
+                    changes: vec![AttrChange::Mode(0o700)],
+                    atime: None,
+                });
+                self.is_private = true;
+            }
+            Step::ColleagueSaves if self.is_silent && !self.is_contested && self.name == "f" => {
+                let Some(file) = self.under_name().filter(|it| it.ino != self.item.ino) else { return false };
+                self.call(Call::Save(Save::new(file.ino, content("theirs"), Time(0))));
+                self.finished.push(Body::File(content("theirs")));
+                self.is_contested = true;
+            }
+            _ => return false,
+        }
+        self.check_log();
+        true
+    }
+
+    /// The site has been told that a close may have been the last, and has yet to hear otherwise.
+    fn note_last_close(&mut self) {
+        if self.view().writing(self.item.ino).is_some_and(|it| !it.fate.is_half())
+            && self.machine.closed_at().is_some()
+        {
+            self.finished.push(Body::File(content(&self.durable)));
+        }
+    }
+
+    fn fall_silent(&mut self) {
+        self.note_last_close();
+        self.execute(Command::Seal);
+        let shown = |story: &Self| {
+            let of = |it: Node| (it.path, it.item.ino, it.item.body, it.item.attrs);
+            Vec::from_iter(story.files().into_iter().filter(|it| it.path.ends_with(story.name)).map(of))
+        };
+        let (before, logged) = (shown(self), Log::new(&self.site.rows).held());
+        // A shared file goes with the bytes that it has, and private bytes that are being overwritten are concealed.
+        // And a close that an earlier silence has finished is held again as a version of its own.
+        let is_second = self.steps.1.iter().filter(|it| **it == Step::Silence).count() > 1;
+        let may_log = self.is_private || is_second || self.steps.1.contains(&Step::Wait(SHARE_AFTER));
+        let is_plain =
+            self.machine.is_held_unfinished() && self.saved.is_none() && !self.item.is_copy && !may_log;
+        self.execute(Command::NodeSilent(NODE));
+        self.is_silent = true;
+        self.check(
+            self.under_name().is_none_or(|it| self.finished.contains(&it.body)),
+            "a silent node's half has the name",
+        );
+
+        let mut back = self.clone();
+        back.wake();
+        back.execute(Command::Seal);
+        back.check(shown(&back) == before || self.item.is_copy, "a pause has changed what is shown");
+        back.check(!is_plain || Log::new(&back.site.rows).held() == logged, "a pause has been logged");
+    }
+
+    /// What other sites get.
+    fn check_log(&self) {
+        let mut sealed = self.clone();
+        sealed.execute(Command::Seal);
+        let dir = sealed.view().stat(self.dir).unwrap().seen.object;
+        for (_, object, _) in View::objects_from(&sealed.site.rows, ObjectId::ROOT) {
+            for branch in object.iter().flat_map(|it| &it.branches).filter(|it| it.removal().is_none()) {
+                let has_real_name = branch.place.parent == dir && branch.place.name.as_bytes().len() == 1;
+                self.check(
+                    !has_real_name || self.finished.contains(&branch.head.body),
+                    "other sites get a half",
+                );
+            }
+        }
+    }
+
+    fn check_crash(mut self) {
+        self.note_last_close();
+        self.execute(Command::NodeGone(NODE));
+        self.execute(Command::Seal);
+        self.check_log();
+        self.check(
+            !self.view().has_drafts() && self.view().silent_writers().is_empty(),
+            "a crash leaves something held",
+        );
+        let files = self.files();
+        let has = |text: &str| files.iter().any(|it| it.item.body == Body::File(content(text)));
+        self.check(
+            self.durable.is_empty() || has(&self.durable) || self.is_contested && !self.machine.is_held(),
+            "a crash has lost durable bytes",
+        );
+        // The program may have gone on with them, by adding to their end.
+        let goes_on = |saved: &str| {
+            self.steps
+                .1
+                .iter()
+                .rev()
+                .take_while(|it| !matches!(it, Step::Close | Step::Sync))
+                .all(|it| *it != Step::Empty)
+                || self.durable.starts_with(saved)
+        };
+        let is_kept = self.saved.as_ref().is_none_or(|saved| {
+            has(saved) || goes_on(saved) && self.durable.starts_with(saved.as_str()) || self.is_contested
+        });
+        self.check(is_kept, "a crash has lost what was closed");
+        self.check(!self.is_contested || has("theirs"), "a crash has lost the colleague's save");
+        let is_marked = |it: &Node| it.item.attrs.xattrs.contains_key(UNFINISHED_XATTR);
+        self.check(
+            files.iter().all(|it| self.finished.contains(&it.item.body) || is_marked(it)),
+            "a half is not marked",
+        );
+    }
+
+    fn check_end(mut self) {
+        let has_written = self.machine.has_written(HANDLE);
+        self.close();
+        self.tell(Event::Release(HANDLE));
+        self.execute(Command::Seal);
+        let files = self.files();
+        let Some(file) = self.under_name() else { return self.check(false, "the file is gone") };
+        self.check(!self.view().has_drafts(), "a finished file is held");
+        self.check(
+            file.body == Body::File(content(&self.text)) || !has_written && self.is_contested,
+            "the save has not got the name",
+        );
+        self.check(!file.attrs.xattrs.contains_key(UNFINISHED_XATTR), "a finished file is marked");
+        self.check(
+            self.is_contested || (file.attrs.mode == 0o700) == self.is_private,
+            "a change of mode is undone",
+        );
+        // A silence gives a close that has been overwritten a copy, since the node may never return.
+        let may_remain = |it: &Node| match &it.item.body {
+            body if *body == Body::File(content("theirs")) => self.is_contested,
+            _ => self.steps.1.contains(&Step::Silence) && self.steps.1.contains(&Step::Close),
+        };
+        self.check(
+            files.iter().filter(|it| it.item.ino != file.ino).all(may_remain),
+            "a needless copy is left",
+        );
+        self.check(
+            !self.is_contested || files.iter().any(|it| it.item.body == Body::File(content("theirs"))),
+            "the colleague's save is lost",
+        );
+    }
+
+    /// Returns how many sequences it has tried.
+    fn explore(&self) -> usize {
+        self.clone().check_crash();
+        self.clone().check_end();
+        let after = |step: &Step| {
+            let mut next = self.clone();
+            if next.take(*step) { next.explore() } else { 0 }
+        };
+        1 + if self.steps.1.len() < LONGEST { STEPS.par_iter().map(after).sum() } else { 0 }
+    }
+}
+
+#[test]
+fn no_half_has_the_name_elsewhere_and_no_save_is_lost_in_any_short_story() {
+    for start in [Start::Opened, Start::Created, Start::CreatedAgain] {
+        let tried = Story::begin(start).explore();
+        assert!(tried > 3_000, "only {tried} sequences were tried");
+    }
+}
