@@ -9,6 +9,7 @@ lint:
 	scripts/setup --for check
 	tests/defects/run --lists
 	scripts/lint
+	scripts/lint-layers
 	scripts/build-next --check
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets -- -D warnings

@@ -20,6 +20,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Appending at two sites](appending-at-two-sites.md)
 - [A save claims its name; it does not move the other versions away](claims.md)
 - [Drafts: how a save by replacement becomes one version](drafts.md)
+- [When an open file is finished](finishing.md)
 - [Which renames are saves](identity.md)
 - [One rule for unread work](unread-work.md)
 - [Whose two seconds](stopwatch.md)

@@ -1,5 +1,5 @@
 # A crash after the sync of a directory gives every site an empty file that nobody saved
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fixes. It breaks P52 and "The successor fares as a new file does", and is a regression of 8a6a84dc.
 **How it showed.** A job removes its report, begins the next, and commits to an SQLite database in that folder, which syncs the directory. The node crashes.

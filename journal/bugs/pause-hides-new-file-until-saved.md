@@ -1,5 +1,5 @@
 # After a pause, a file that was only created has no name until it is saved
-Status: open
+Status: fixed
 
 **Found by** a developer, looking for relatives of [a rewrite that had lost its name](rename-after-pause-moves-old-version.md).
 **How it shows.** A node is given up before a new file's first save. Once it is back, a rename of that file fails with `ENOENT`, until a sync, the close or 20 s bring it back. Nothing is lost.

@@ -1,5 +1,5 @@
 # A rename during a pause parts a file from its save
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients and connectors, from a lead in the verdicts.
 **Promise.** P8, P20. semantics.md admits that a moved version "stays as it is", but the known issues do not list it.

@@ -90,7 +90,7 @@ impl FileState {
             }
             Event::Tick { stays_here } => self.tick(now, stays_here),
             Event::Discarded | Event::Done(Action::Discard) => self.note_discard(),
-            Event::Done(Action::Save { writing, finishes }) => self.note_save(writing, finishes),
+            Event::Done(Action::Save { writing, finishes }) => self.note_save(now, writing, finishes),
             Event::Done(Action::Release) => self.told = None,
             Event::Done(Action::BreakOff) => {
                 self.told = None;
@@ -388,7 +388,13 @@ impl FileState {
         }
     }
 
-    fn note_save(&mut self, writing: Writing, finishes: bool) {
+    fn note_save(&mut self, now: Instant, writing: Writing, finishes: bool) {
+        // A close returns only now, however long its save has taken.
+        if let Some(closed_at) = self.closed_at.as_mut().filter(|_| !writing.is_unasked) {
+            let began = std::mem::replace(closed_at, now);
+            let first_closes = self.writers.values_mut().filter_map(|it| it.first_closed_at.as_mut());
+            first_closes.filter(|at| **at == began).for_each(|at| *at = now);
+        }
         self.told = (!finishes).then_some(writing);
         self.end_save(if finishes { Writer::reset } else { Writer::note_held });
     }

@@ -198,6 +198,14 @@ impl FileSystem {
         self.0.refresh.get().inspect(|refresh| refresh(file.ino));
     }
 
+    pub(crate) fn has_neighbours(&self) -> bool {
+        self.0.site.log().group().borrow().nodes.len() > 1
+    }
+
+    pub(crate) fn item_at(&self, at: &At) -> Option<Item> {
+        self.0.site.view().lookup(at.dir, &at.name).ok()
+    }
+
     pub(crate) fn remember(&self, position: Position, item: &Item, at: At) {
         let mut found = self.0.found.lock();
         if found.get(&item.ino).is_none_or(|(known, ..)| *known <= position) {

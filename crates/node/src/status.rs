@@ -134,7 +134,7 @@ impl Node {
                 incoming: view.is_incoming(ino),
                 unsaved: is_unsaved,
                 unfinished: item.attrs.xattrs.contains_key(UNFINISHED_XATTR)
-                    || view.writing(ino).is_some_and(|writing| writing.is_unasked),
+                    || view.writing(ino).is_some_and(|it| it.is_unasked || it.fate.is_half()),
                 locks: self.locks_on(caller, &rows, view.locks_over(item.seen.object)),
                 conflict: view.has_conflict(ino),
                 damaged: self.is_damaged(caller, &view, path),

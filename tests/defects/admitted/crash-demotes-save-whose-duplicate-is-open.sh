@@ -4,6 +4,7 @@
 # Story: A program rewrites a report and closes it with success, while it or a child keeps a duplicate of the descriptor. Its node is killed. The
 #   site falls back to the older version, and the save becomes a conflict copy. Breaks P9 and P20. Beside it are programs whose closes say
 #   nothing, and whose halves of a rewrite must not take a name.
+# Outcome: no close can be told from those, so each save is whole in a copy.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv
@@ -41,9 +42,9 @@ must does solver "f = rewrite('duplicate', b'second'); os.dup(f); os.close(f)"
 must does solver "f = rewrite('forked', b'second'); subprocess.Popen('cat', stdin=alive, pass_fds=[f]); os.close(f)"
 must does solver "f = rewrite('orphan', b'second'); subprocess.run(['setsid', '-f', 'cat'], stdin=alive, pass_fds=[f]); os.close(f)"
 must does solver "f = rewrite('thread', b'second'); os.dup(f); t = threading.Thread(target=os.close, args=[f]); t.start(); t.join()"
-for name in $wholes; do within 15 grep -q second "$B/$name"; done
+for name in $wholes; do ! within 15 grep -q second "$B/$name" || shows "$name has the name while it is open"; done
 must does solver "f = rewrite('recent', b'second'); os.dup(f); os.close(f)"
-# Long enough for the node to learn that the file is still open, and too short for other sites to get it.
+# Long enough for the node to learn that the file is still open.
 sleep 5
 must lab kill skarv-1
 kill -9 "${STARTED[@]}"
@@ -51,7 +52,8 @@ must lab start skarv-1
 settle
 
 for name in $wholes recent; do
-    grep -q second "$B/$name" || shows "the save has lost its name: $(cd "$B" && grep . "$name"* | xargs -d '\n')"
+    [ "$(cat "$B/$name")" = first ] && grep -qx second "$B/$name (conflict"* ||
+        shows "the save is in no copy beside the last finished version: $(cd "$B" && grep . "$name"* | xargs -d '\n')"
 done
 for name in $halves; do [ "$(cat "$B/$name")" = first ] || shows "half a rewrite has taken the name $name"; done
 holds

@@ -3,6 +3,7 @@
 # Needs: one fault
 # Story: What is left of overwrite-through-duplicate-undoes-its-saves. The program has saved only once when its node is stopped half-way through the next save.
 #   The name goes back to the version from before it began, and the save is a conflict copy. Breaks P9. In the control it calls fsync.
+# Outcome: a close finishes nothing, so the name goes back, and the save is whole in a copy. See journal/finishing.md.
 # Cause: a program that closes a duplicate half-way through a save makes the same calls.
 . "$(dirname "$0")/../lib.sh"
 
@@ -19,5 +20,7 @@ kill -9 "${STARTED[@]}"
 must lab start bergen
 has_ended() { ls "$B"/*conflict*; }
 must within 60 has_ended
-[ "$(cat "$B/result")" = second ] || shows "the name has gone back to: $(cat "$B/result")"
+name=first; control && name=second
+[ "$(cat "$B/result")" = $name ] || shows "the name has: $(cat "$B/result")"
+control || grep -qx second "$B"/*conflict* || shows "what was closed is in no file"
 holds

@@ -3,6 +3,7 @@
 # Needs: one fault
 # Story: A program saves two reports by `close`, and keeps duplicates of the descriptors. Within 20 s a shell begins to rewrite each, one on the same
 #   node and one on another. The site loses power. The names go back to the versions before the program's, and its saves are in no file. Breaks P1 and P9.
+# Outcome: a close finishes nothing, so the name goes back, and the save is whole in a copy.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen:3
@@ -24,7 +25,7 @@ must lab start bergen
 must within 60 test -s "$B/here"
 settle
 for name in here there; do
-    grep -qE "second|half" "$B/$name" || lost+=" $name"
+    [ "$(cat "$B/$name")" = first ] && grep -qx second "$B/$name (conflict"* || lost+=" $name"
 done
-[ -z "${lost:-}" ] || shows "the confirmed save has lost its name:$lost ($(cd "$B" && grep . -- * | xargs))"
+[ -z "${lost:-}" ] || shows "the confirmed save is in no copy beside the last finished version:$lost ($(cd "$B" && grep . -- * | xargs))"
 holds

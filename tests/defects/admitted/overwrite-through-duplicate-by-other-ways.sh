@@ -2,7 +2,7 @@
 # Harm: lost data
 # Needs: one fault
 # Story: Relatives of overwrite-through-duplicate-undoes-its-saves, whose node is killed. What each last closed must be whole in some file, and no more open
-#   than it was. One that has twice written all of the file must have its last save under the name. One that closes half-way must show that half under no name.
+#   than it was. None has finished its file, so the last finished version keeps each name.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv
@@ -37,7 +37,7 @@ all=$(cd "$B" && grep . -- * | xargs -d '\n')
 for name in again once patched children private new; do
     grep -qx closed "$B/$name"* || shows "the last confirmed save of $name is in no file: $all"
 done
-[ "$(cat "$B/again")" = closed ] || shows "the last of many saves has lost its name: $all"
+[ "$(cat "$B/again")" = first ] || shows "a version that was not finished has the name: $all"
 [ "$(cat "$B/header")" = first ] || shows "half a save has taken the name: $all"
 mode=$(stat -c %a "$(grep -lx closed "$B"/private*)")
 [ "$mode" = 600 ] || shows "a private save has come back with mode $mode"

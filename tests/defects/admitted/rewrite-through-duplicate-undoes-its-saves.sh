@@ -4,6 +4,7 @@
 # Story: A program keeps a file open, and saves it now and then: it empties it, writes through a duplicate of the descriptor, and closes that.
 #   Its node is killed when it has just emptied the file, or written half of it. The name goes back to the version from before the program
 #   began, and none of its saves is in any file. Breaks P1 and P9. Beside it is a program that closes a duplicate half-way, and goes on.
+# Outcome: a close finishes nothing, so the name goes back, and the last save is whole in a copy.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen
@@ -30,7 +31,8 @@ must within 60 test -s "$B/half"
 settle
 all=$(cd "$B" && grep . -- * | xargs -d '\n')
 for name in emptied half locked; do
-    [ "$(cat "$B/$name")" = third ] || shows "the last confirmed save has lost its name: $all"
+    [ "$(cat "$B/$name")" = first ] || shows "a version that was not finished has the name: $all"
+    grep -qx third "$B/$name (conflict"* || shows "the last confirmed save is in no copy: $all"
 done
 grep -q body "$B"/goes-on* || shows "what was closed half-way is in no file: $all"
 holds "$all"

@@ -46,7 +46,7 @@ for name in cut locked logoff share killed; do
     within 20 grep "old drawing" "$M/$name" || shows "$name has '$(cat "$M/$name")'"
     grep -qs half "$M/$name"?* || shows "the half of $name is in no copy: $(ls -m "$M")"
 done
-control || [[ $(on skarv-1 status "$M/new") == *unfinished* ]] || shows "half a new file passes for whole"
+control || [[ ! -e $M/new && $(cat "$M/new (unfinished from skarv "*) == half ]] || shows "half a new file passes for whole"
 [ "$(cat "$M"/hasty*)" = whole ] || shows "a save that was closed has become '$(cat "$M"/hasty*)'"
 [ "$(cat "$M"/shared*)" = halfdrawing ] || shows "a shared file has become '$(cat "$M"/shared*)'"
 holds

@@ -12,9 +12,11 @@ must does export "whole = open('$S/whole.dwg', 'wb'); whole.write(b'all'); whole
 must does export "half = open('$S/half.dwg', 'wb', buffering=0); half.write(b'half')"
 must lab stop skarv; must lab start skarv; settle
 
-[ "$(cat "$B/half.dwg")" = half ] || shows "what had been written is not in the file"
-is_unfinished "$S/half.dwg" && is_unfinished "$B/half.dwg" || shows "status does not call half a file unfinished"
+[ ! -e "$B/half.dwg" ] && [ ! -e "$S/half.dwg" ] || shows "half a file has the real name"
+half=$(cd "$B" && echo "half (unfinished from skarv "*").dwg")
+[ "$(cat "$B/$half")" = half ] || shows "what had been written is not under the marked name"
+is_unfinished "$S/$half" && is_unfinished "$B/$half" || shows "status does not call half a file unfinished"
 ! is_unfinished "$B/whole.dwg" || shows "status calls a closed file unfinished"
-must save "$B/half.dwg" "all of it"; settle
-! is_unfinished "$S/half.dwg" || shows "the file is still unfinished after it has been saved anew"
+must save "$B/$half" "all of it"; settle
+! is_unfinished "$S/$half" || shows "the file is still unfinished after it has been saved anew"
 holds

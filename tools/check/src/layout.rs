@@ -27,6 +27,7 @@ pub const ROOT: &str = "check";
 pub const RECOVERED: &str = "../Recovered";
 /// What Hawser adds to the name of a conflict copy begins so.
 const CONFLICT: &str = " (conflict from ";
+const UNFINISHED: &str = " (unfinished from ";
 /// Holds the [`Fleet`], so that a client need only be told which node it is on.
 pub const FLEET_FILE: &str = "fleet.json";
 /// How many documents each node has to itself. The first is large.
@@ -331,6 +332,11 @@ pub fn file_key(path: &str) -> &str {
 
 fn before_conflict(path: &str) -> &str {
     path.split_once(CONFLICT).map_or(path, |(name, _)| name)
+}
+
+/// Whether Hawser gave this name to a new file that no program has finished.
+pub fn is_marked_unfinished(path: &str) -> bool {
+    name_of(path).contains(UNFINISHED)
 }
 
 /// Whether Hawser gave this name to a conflict copy.

@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use super::annex;
 use super::cache::KernelCache;
 use super::calls::Nature::{Change, Query, Write};
+use super::calls::begin_call;
 use super::calls::{Calls, Nature};
 use super::convert::{self, bytes, caller, errno};
 use super::detours::DetourLinks;
@@ -77,6 +78,7 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn lookup(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        begin_call("lookup", ino(parent));
         if self.is_annexed(parent, name) {
             return self.find_in_annex(req, parent, name, reply);
         }
@@ -93,6 +95,7 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn getattr(&self, req: &Request, id: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        begin_call("getattr", ino(id));
         if annex::has(id) {
             return self.examine_in_annex(id, reply);
         }
@@ -108,6 +111,7 @@ impl fuser::Filesystem for Adapter {
         drop_set_id: bool,
         reply: ReplyAttr,
     ) {
+        begin_call("setattr", ino(id));
         if annex::has(id) {
             return reply.fail(Errno::ROFS);
         }
@@ -120,6 +124,7 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn readlink(&self, req: &Request, id: INodeNo, reply: ReplyData) {
+        begin_call("readlink", ino(id));
         if annex::has(id) {
             return self.read_link_in_annex(req, id, reply);
         }
@@ -145,6 +150,7 @@ impl fuser::Filesystem for Adapter {
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
+        begin_call("mknod", ino(parent));
         self.make(req, parent, name, convert::body(kind, device), (mode.bits(), umask), reply)
     }
 
@@ -159,6 +165,7 @@ impl fuser::Filesystem for Adapter {
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
+        begin_call("mkdir", ino(parent));
         self.make(req, parent, name, Ok(Body::Directory), (mode.bits(), umask), reply)
     }
 
@@ -172,6 +179,7 @@ impl fuser::Filesystem for Adapter {
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
+        begin_call("symlink", ino(parent));
         self.make(
             req,
             parent,
@@ -183,6 +191,7 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn unlink(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        begin_call("unlink", ino(parent));
         if self.is_annexed(parent, name) {
             return reply.fail(Errno::ROFS);
         }
@@ -195,6 +204,7 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn rmdir(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        begin_call("rmdir", ino(parent));
         if self.is_annexed(parent, name) {
             return reply.fail(Errno::ROFS);
         }
@@ -212,6 +222,7 @@ impl fuser::Filesystem for Adapter {
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
+        begin_call("rename", ino(parent));
         if self.is_annexed(parent, name) || self.is_annexed(to, to_name) {
             return reply.fail(Errno::ROFS);
         }
@@ -236,10 +247,12 @@ impl fuser::Filesystem for Adapter {
         _: &[SecurityContext],
         reply: ReplyCreate,
     ) {
+        begin_call("create", ino(parent));
         self.create_file(req, parent, name, (mode, umask), (flags, drop_set_id), reply)
     }
 
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, drop_set_id: bool, reply: ReplyOpen) {
+        begin_call("open", ino(id));
         self.open_file(req, id, flags, drop_set_id, reply)
     }
 
@@ -254,13 +267,14 @@ impl fuser::Filesystem for Adapter {
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        begin_call("read", ino(id));
         self.read_file(req, (id, fh), (offset, size), owner, reply)
     }
 
     fn write(
         &self,
         req: &Request,
-        _: INodeNo,
+        id: INodeNo,
         fh: FileHandle,
         offset: u64,
         data: &[u8],
@@ -269,6 +283,7 @@ impl fuser::Filesystem for Adapter {
         owner: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
+        begin_call("write", ino(id));
         let (len, data) = (data.len() as u32, Bytes::copy_from_slice(data));
         let append = flags.0 & libc::O_APPEND != 0 && !how.contains(WriteFlags::FUSE_WRITE_CACHE);
         let edit = if append { Edit::Append(data) } else { Edit::Write { offset, data } };
@@ -290,13 +305,14 @@ impl fuser::Filesystem for Adapter {
     fn fallocate(
         &self,
         req: &Request,
-        _: INodeNo,
+        id: INodeNo,
         fh: FileHandle,
         offset: u64,
         len: u64,
         how: FallocateFlags,
         reply: ReplyEmpty,
     ) {
+        begin_call("fallocate", ino(id));
         let (caller, range) = (caller(req), offset..offset + len);
         let keep_size = how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
         let zero =
@@ -315,6 +331,7 @@ impl fuser::Filesystem for Adapter {
         whence: Whence,
         reply: ReplyLseek,
     ) {
+        begin_call("lseek", ino(id));
         if annex::has(id) {
             return self.seek_in_annex(id, offset, whence, reply);
         }
@@ -325,10 +342,12 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn flush(&self, req: &Request, id: INodeNo, fh: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        begin_call("flush", ino(id));
         self.close_file(req, id, fh, owner, reply)
     }
 
     fn fsync(&self, req: &Request, id: INodeNo, fh: FileHandle, _data_only: bool, reply: ReplyEmpty) {
+        begin_call("fsync", ino(id));
         if annex::has(id) {
             return reply.ok();
         }
@@ -338,7 +357,8 @@ impl fuser::Filesystem for Adapter {
         self.run(req, Change, work, reply, done)
     }
 
-    fn syncfs(&self, req: &Request, _: INodeNo, reply: ReplyEmpty) {
+    fn syncfs(&self, req: &Request, id: INodeNo, reply: ReplyEmpty) {
+        begin_call("syncfs", ino(id));
         let fs = self.fs.clone();
         self.run(req, Query, async move { fs.save_all().await }, reply, done)
     }
@@ -353,10 +373,12 @@ impl fuser::Filesystem for Adapter {
         _: bool,
         reply: ReplyEmpty,
     ) {
+        begin_call("release", ino(id));
         self.release_file(req, id, fh, reply)
     }
 
     fn opendir(&self, req: &Request, id: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
+        begin_call("opendir", ino(id));
         if annex::has(id) {
             return self.open_in_annex(req, id, Access::default(), reply);
         }
@@ -364,6 +386,7 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn readdir(&self, req: &Request, id: INodeNo, fh: FileHandle, offset: u64, reply: ReplyDirectory) {
+        begin_call("readdir", ino(id));
         if annex::has(id) {
             return self.list_in_annex(req, fh, offset, reply);
         }
@@ -383,6 +406,7 @@ impl fuser::Filesystem for Adapter {
 
     /// Every change to a directory was durable when it returned, but for a new file, which is so with its first save.
     fn fsyncdir(&self, req: &Request, id: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        begin_call("fsyncdir", ino(id));
         if annex::has(id) {
             return reply.ok();
         }
@@ -403,10 +427,12 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn getxattr(&self, req: &Request, id: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        begin_call("getxattr", ino(id));
         self.get_xattr(req, id, name, room, reply)
     }
 
     fn listxattr(&self, req: &Request, id: INodeNo, room: u32, reply: ReplyXattr) {
+        begin_call("listxattr", ino(id));
         self.list_xattrs(req, id, room, reply)
     }
 
@@ -421,10 +447,12 @@ impl fuser::Filesystem for Adapter {
         drop_set_gid: bool,
         reply: ReplyEmpty,
     ) {
+        begin_call("setxattr", ino(id));
         self.set_xattr(req, id, (name, value), flags, drop_set_gid, reply)
     }
 
     fn removexattr(&self, req: &Request, id: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        begin_call("removexattr", ino(id));
         self.remove_xattr(req, id, name, reply)
     }
 
@@ -439,6 +467,7 @@ impl fuser::Filesystem for Adapter {
         kind: LockType,
         reply: ReplyLock,
     ) {
+        begin_call("getlk", ino(id));
         let lock = LockRequest {
             handle: HandleId(fh.0),
             family: Family::Posix,
@@ -462,6 +491,7 @@ impl fuser::Filesystem for Adapter {
         wait: bool,
         reply: ReplyEmpty,
     ) {
+        begin_call("setlk", ino(id));
         let lock = LockRequest {
             handle: HandleId(fh.0),
             family: Family::Posix,
@@ -483,6 +513,7 @@ impl fuser::Filesystem for Adapter {
         wait: bool,
         reply: ReplyEmpty,
     ) {
+        begin_call("flock", ino(id));
         let lock = LockRequest {
             handle: HandleId(fh.0),
             family: Family::Flock,

@@ -5,6 +5,7 @@
 //! cut short a call that the site is working on. It ends only a wait for a lock, or for a site that
 //! has gone silent. A query may also wait for one silent node, so it ends if its process is being killed.
 
+use std::cell::Cell;
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -13,6 +14,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use fuser::{Request, RequestId};
+use hawser_tree::Ino;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -27,6 +29,16 @@ use crate::{Errno, FileSystem, Result};
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A site that takes longer than this to confirm its majority is silent.
 const SILENCE: Duration = Duration::from_secs(1);
+
+thread_local! {
+    /// The request that this thread has just taken from the kernel, and its inode or directory.
+    static CALL: Cell<(&'static str, Ino)> = const { Cell::new(("", Ino::ROOT)) };
+}
+
+/// Names the request for which [`Calls::run`] is about to be called, so that the log can say which has failed.
+pub(super) fn begin_call(name: &'static str, ino: Ino) {
+    CALL.set((name, ino));
+}
 
 /// What becomes of a call's work when its caller is told `EINTR`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,7 +92,13 @@ impl Calls {
         discard: impl FnOnce(T) + Send + 'static,
         answer: impl FnOnce(Result<T>) + Send + 'static,
     ) {
-        let _context = self.runtime.enter();
+        let (_context, (call, Ino(ino))) = (self.runtime.enter(), CALL.get());
+        let answer = move |result: Result<T>| {
+            if matches!(result, Err(Errno::IO)) {
+                tracing::error!(call, ino, "a program gets EIO");
+            }
+            answer(result)
+        };
         let has_done_nothing = Arc::new(AtomicBool::new(false));
         let mut work = Box::pin(HAS_DONE_NOTHING.scope(has_done_nothing.clone(), work));
         let mut begun =

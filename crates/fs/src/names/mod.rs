@@ -268,10 +268,6 @@ impl FileSystem {
         self.item_at(at).map(|item| item.seen)
     }
 
-    pub(crate) fn item_at(&self, at: &At) -> Option<Item> {
-        self.0.site.view().lookup(at.dir, &at.name).ok()
-    }
-
     /// Removes an empty directory.
     pub async fn remove_dir(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<()> {
         self.remove_dir_checked(caller, dir, name, None).await

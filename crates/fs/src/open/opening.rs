@@ -222,8 +222,4 @@ impl FileSystem {
     fn bypasses_cache(&self, access: Access) -> bool {
         access.write && access.append || self.0.can_bypass.load(Ordering::Relaxed)
     }
-
-    pub(crate) fn has_neighbours(&self) -> bool {
-        self.0.site.log().group().borrow().nodes.len() > 1
-    }
 }

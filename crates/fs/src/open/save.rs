@@ -56,7 +56,10 @@ impl FileSystem {
     /// It [waits for room](crate::open::room). If it fails, the writes stay staged [for now](crate::open::refusals).
     /// If it succeeds, it has told the state machine.
     pub(super) async fn save(&self, file: &OpenFile, turn: &Turn<'_>, occasion: Occasion) -> Result<()> {
-        self.save_journal_of(file, turn).await?;
+        let journal = self.journal_to_save_first(&*file.state.lock().await);
+        if let Some(journal) = journal {
+            Box::pin(self.save_if_written(&journal, &journal.turn.lock().await)).await?;
+        }
         self.save_despite_full_disks(file, turn, occasion).await
     }
 

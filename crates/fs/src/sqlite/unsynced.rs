@@ -13,7 +13,7 @@ use hawser_tree::{Companion, Ino};
 use super::index::WRITE_LOCK_BYTE;
 use super::pages::{Pages, word};
 use super::wal::FRAME_HEADER_BYTES;
-use crate::open::file::{OpenFile, Turn};
+use crate::open::file::{OpenFile, State};
 use crate::open::handles::Handle;
 use crate::{Edit, FileSystem, Result};
 
@@ -111,15 +111,9 @@ impl FileSystem {
         self.save_commit(&wal).await
     }
 
-    /// Call it before any save. Whoever asks for that, a database's new pages must not be durable before the journal that undoes them.
-    pub(crate) async fn save_journal_of(&self, file: &OpenFile, _: &Turn<'_>) -> Result<()> {
-        let state = file.state.lock().await;
-        let database = state.database.filter(|_| state.is_database_itself() && state.unsaved.is_some());
-        drop(state);
-        let Some(journal) = database.and_then(|it| self.open_companion(it, Companion::Journal)) else {
-            return Ok(());
-        };
-        Box::pin(self.save_if_written(&journal, &journal.turn.lock().await)).await
+    /// Whoever asks for a save, a database's new pages must not be durable before the journal that undoes them.
+    pub(crate) fn journal_to_save_first(&self, state: &State) -> Option<Arc<OpenFile>> {
+        self.open_companion(state.database.filter(|_| state.is_database_itself())?, Companion::Journal)
     }
 
     /// Saves a database after what could repair it. It cannot change in between.

@@ -156,31 +156,36 @@ async fn a_terabyte_of_holes_is_cheap_and_can_be_skipped() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_file_that_only_grows_is_let_through_after_ten_minutes_as_unfinished_and_a_rewrite_never() {
+async fn a_slow_new_file_travels_under_a_marked_name_and_a_rewrite_never() {
     let (group, [node]) = site().await;
     let rewritten = node.put("rewritten", "whole").await;
     let rewriter = node.open_name("rewritten", REWRITE).await;
     let opened = node.create(USER, Ino::ROOT, b"recording", 0o644, REWRITE).await.unwrap();
     let (recording, recorder) = (opened.metadata.ino, opened.handle);
     let is_held = |file| group.site(0).view().tree().writing(file).is_some();
-    let is_unfinished =
-        || group.site(0).view().tree().stat(recording).unwrap().attrs.xattrs.contains_key(UNFINISHED_XATTR);
+    let marked =
+        async || node.names().await.into_iter().find(|name| name.starts_with("recording (unfinished from "));
 
-    for (offset, minutes, is_let_through) in [(0, 1, false), (1, 9, false), (2, 11, true)] {
+    for (offset, minutes, travels) in
+        [(0, 1, None), (1, 9, None), (2, 11, Some("xxx")), (3, 12, Some("xxxx"))]
+    {
         node.write(rewriter, offset, "x").await;
         node.write(recorder, offset, "x").await;
         node.autosave_as_of(Instant::now() + Duration::from_secs(60 * minutes)).await;
         assert_eq!(node.unsaved().await, []);
-        assert_eq!(
-            (is_held(rewritten), is_held(recording)),
-            (true, !is_let_through),
-            "after {minutes} minutes"
-        );
-        assert_eq!(is_unfinished(), is_let_through);
+        assert!(is_held(rewritten) && is_held(recording), "after {minutes} minutes");
+        assert_eq!(node.names().await.len(), 2 + travels.iter().len(), "after {minutes} minutes");
+        if let Some(text) = travels {
+            let name = marked().await.unwrap();
+            let file = group.site(0).view().stat(node.stat(&name).await.ino).unwrap();
+            assert_eq!(node.get(&name).await, text);
+            assert!(file.attrs.xattrs.contains_key(UNFINISHED_XATTR) && !is_held(file.ino));
+            assert_eq!(node.xattr_names(USER, file.ino).await.unwrap(), b"");
+        }
     }
-    assert_eq!(node.xattr_names(USER, recording).await.unwrap(), b"");
     node.finish(recorder).await;
-    assert!(!is_unfinished());
+    assert_eq!(node.names().await, ["recording", "rewritten"]);
+    assert!(!group.site(0).view().stat(recording).unwrap().attrs.xattrs.contains_key(UNFINISHED_XATTR));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use hawser_fs::{Edit, HandleId, LockRequest, SetMetadata, UNFINISHED_XATTR};
+use hawser_model::NodeId;
 use hawser_replica::Command;
 use hawser_site::testing::Group;
 use hawser_site::{Family, Mode};
@@ -11,7 +12,11 @@ use hawser_tree::{Ino, RenameMode};
 use crate::support::*;
 
 async fn give_up(group: &Group, node: usize) {
-    group.site(node).execute(Command::NodeGone(group.site(node).node())).await.unwrap();
+    tell_site(group, node, Command::NodeGone).await
+}
+
+async fn tell_site(group: &Group, node: usize, news: fn(NodeId) -> Command) {
+    group.site(node).execute(news(group.site(node).node())).await.unwrap();
     for node in group.all() {
         group.site(node).confirmed().await;
     }
@@ -46,8 +51,10 @@ async fn an_open_file_takes_its_bytes_to_its_new_name() {
         rename(&a, "temporary", name, mode).await;
         assert_eq!(b.get(name).await, "new");
         give_up(&group, 0).await;
-        assert_eq!(b.get(name).await, "new");
-        assert!(is_unfinished(&group, b.stat(name).await.ino).await);
+        let copy =
+            b.names().await.into_iter().find(|it| it.starts_with(&format!("{name} (conflict"))).unwrap();
+        assert_eq!([b.get(name).await, b.get(&copy).await], ["old", "new"]);
+        assert!(is_unfinished(&group, b.stat(&copy).await.ino).await);
     }
 }
 
@@ -168,9 +175,13 @@ async fn half_a_new_file_is_called_unfinished_however_it_was_written() {
     b.finish(logger).await;
     give_up(&group, 0).await;
     for (name, handle) in [("sized", sized), ("added to", added_to)] {
-        let file = b.stat(name).await.ino;
+        let names = b.names().await;
+        let marked = names.iter().find(|it| it.starts_with(name)).unwrap();
+        assert!(marked.starts_with(&format!("{name} (unfinished from ")), "{marked}");
+        let file = b.stat(marked).await.ino;
         assert!(is_unfinished(&group, file).await, "{name}");
         a.finish(handle).await;
+        assert_eq!(b.stat(name).await.ino, file);
         assert!(!is_unfinished(&group, file).await, "{name}");
     }
 }
@@ -183,8 +194,9 @@ async fn a_rewrite_that_was_set_aside_gets_its_name_though_nothing_is_left_to_wr
         let writer = node.open_name("f", REWRITE).await;
         node.write(writer, 0, text).await;
         node.save_all().await.unwrap();
-        give_up(&group, 0).await;
+        tell_site(&group, 0, Command::NodeSilent).await;
         assert_eq!(node.get("f").await, "old");
+        tell_site(&group, 0, Command::NodeBack).await;
         match way {
             "sync" => node.sync(writer).await.unwrap(),
             "close" => node.finish(writer).await,
@@ -252,9 +264,10 @@ async fn a_mode_that_is_set_while_a_rewrite_is_aside_stays_but_gives_it_no_privi
         for (set, left, files) in [(0o600, 0o600, 1), (0o4644, 0o644, 2)] {
             let (group, [node]) = site().await;
             let writer = begin_rewrite(&group, &node, way).await;
-            give_up(&group, 0).await;
+            tell_site(&group, 0, Command::NodeSilent).await;
             let change = SetMetadata { mode: Some(set), ..SetMetadata::default() };
             node.set_metadata(USER, node.stat("f").await.ino, None, change).await.unwrap();
+            tell_site(&group, 0, Command::NodeBack).await;
             node.write(writer, 0, "new").await;
             node.finish(writer).await;
             assert_eq!(node.get("f").await, "new", "{way}");

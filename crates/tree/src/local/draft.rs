@@ -494,7 +494,7 @@ impl Tree<'_> {
         self.header.last_change = None;
         self.let_go_of_unseen(&self.view().removals());
         self.forget_strays();
-        self.end_suspensions(None);
+        self.forget_suspended(None);
         Vec::from_iter(self.view().unread()).iter().for_each(|record| self.forget_unread(record.version));
         self.forget_repeats(|_| true);
         for (id, _) in self.view().all_drafts() {

@@ -44,7 +44,7 @@ impl Tree<'_> {
     /// Ends the holds of a node that has died. What it had saved meets its [`Fate`]; what it had only
     /// created goes, so that no other site is shown an empty file that nobody saved. If that was to replace a file, the file stays.
     pub fn node_gone(&mut self, node: NodeId, journal: &mut dyn Journal) {
-        self.end_suspensions(Some(node));
+        self.end_suspensions(node, journal);
         self.end_holds(node, false, journal);
     }
 
@@ -124,7 +124,7 @@ impl Edit<'_, '_> {
                 Some(hold) => {
                     let open_on =
                         hold.holders.iter().map(|(by, _)| *by).find(|by| ![node, NO_NODE].contains(by));
-                    self.set_aside(slot, &hold, open_on.map_or(Ending::GivenUp(node), Ending::NodeLost));
+                    self.set_aside(slot, &hold, open_on.map_or(Ending::GivenUp(node), Ending::LeftOpen));
                 }
                 None => match self.end_hold(slot, |by| ends(face, by)) {
                     Some(hold) => self.unmark(slot, &hold, node),
@@ -154,8 +154,9 @@ impl Edit<'_, '_> {
             self.slot(slot).hold_for_no_node(hold);
         } else if fate == Fate::Dropped {
             self.slot(slot).now = None;
-        } else if let Some(aside) = self.set_aside(slot, &hold, Ending::NodeLost(node)).filter(|_| may_return)
-        {
+        } else if !may_return {
+            self.set_aside(slot, &hold, Ending::Died(node));
+        } else if let Some(aside) = self.set_aside(slot, &hold, Ending::LeftOpen(node)) {
             self.suspend(node, hold, aside);
         }
     }

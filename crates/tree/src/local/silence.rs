@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{AttrChange, Attrs, NodeId, Place};
+use hawser_model::{Attrs, NodeId, Place};
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
@@ -23,7 +23,7 @@ use crate::{Tree, UNFINISHED_XATTR, View};
 const SUSPENDED: &[u8] = b"suspended";
 
 #[derive(Serialize, Deserialize)]
-struct Suspended {
+pub(super) struct Suspended {
     node: NodeId,
     hold: Hold,
     /// The unfinished file, as it was under its name.
@@ -76,12 +76,19 @@ impl Tree<'_> {
         }
     }
 
-    /// Leaves what was set aside for `node`, or for any, as it is.
-    pub(super) fn end_suspensions(&mut self, node: Option<NodeId>) {
-        self.forget_suspended(node);
+    /// `node` will not return, so what was set aside stays so. A file that it had just emptied and closed gets its copy only now.
+    pub(super) fn end_suspensions(&mut self, node: NodeId, journal: &mut dyn Journal) {
+        for Suspended { hold, file, is_hidden, stand_in, .. } in self.forget_suspended(Some(node)) {
+            if is_hidden && stand_in.is_some() && hold.was_just_closed() {
+                let mut edit = Edit::new(self, file.author.uid);
+                edit.keep_copy(&file.place, file.body, &file.attrs, node);
+                edit.finish(journal);
+            }
+        }
     }
 
-    fn forget_suspended(&mut self, node: Option<NodeId>) -> Vec<Suspended> {
+    /// Those of one node, or of all.
+    pub(super) fn forget_suspended(&mut self, node: Option<NodeId>) -> Vec<Suspended> {
         let all =
             Vec::from_iter(self.view().suspended().filter(|it| node.is_none_or(|node| node == it.node)));
         all.iter().for_each(|it| self.txn.delete(Table::Meta, it.key()));
@@ -116,7 +123,11 @@ impl Edit<'_, '_> {
                 .original_name()
                 .filter(|_| unfinished_by(copy.leader()) == Some(node))
                 .map(|name| Place { parent: copy.leader().place.parent, name: name.clone() }),
-            None => is_hidden.then(|| file.place.clone()),
+            None => {
+                let was_copy = stand_in.is_none() && unfinished_by(&file).is_some();
+                let name = file.pinned_from.clone().filter(|_| was_copy).unwrap_or(file.place.name.clone());
+                is_hidden.then_some(Place { name, ..file.place })
+            }
         };
         // Somebody has renamed, removed or rewritten the copy, or removed its directory.
         let Some((dir, place)) = place.and_then(|it| Some((view.directory_of(it.parent)?, it))) else {
@@ -132,10 +143,9 @@ impl Edit<'_, '_> {
         let mut inode = Inode { ino, body, mtime, attrs, hold: None };
         if let Some(copy) = &copy {
             let slots = self.slots_to_return(&dir, copy);
-            let mark = inode.attrs.xattrs.get(UNFINISHED_XATTR).cloned();
             inode = Inode { ino, ..self.take(&slots) };
-            _ = inode.attrs.apply(&AttrChange::Xattr { name: UNFINISHED_XATTR.into(), value: mark });
         }
+        inode.attrs.xattrs.remove(UNFINISHED_XATTR);
         // Programs on other nodes have gone on with the copy, or have let go of it.
         let since = inode.hold.take().unwrap_or(Hold { holders: Vec::new(), ..Hold::new(node, ino, true) });
         hold.holders.retain(|(by, _)| *by == node);

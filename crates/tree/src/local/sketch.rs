@@ -221,6 +221,11 @@ impl Hold {
         self.earlier_close.iter().chain(last).map(|closed| &**closed)
     }
 
+    /// Whether its latest save was a close. If the file is empty, that may have been meant, or only a shell's redirection.
+    pub fn was_just_closed(&self) -> bool {
+        self.saved && !self.writing.is_unasked
+    }
+
     /// Whether it only keeps the copy of a [silent](super::silence) node's file from other sites.
     pub fn is_of_copy(&self) -> bool {
         self.writing.fate == Fate::Sealed && self.writing.is_unasked && !self.is_log

@@ -20,8 +20,10 @@ use crate::{Ino, LastShown, Manner, Overwrites, Save, UNFINISHED_XATTR, View, is
 /// Why a version will not be finished.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Ending {
-    /// This node, which may have it open still, is silent or has died.
-    NodeLost(NodeId),
+    /// This node has died. Below [`Level::UNFINISHED_FILES`] it may only be silent.
+    Died(NodeId),
+    /// This node may have it open still.
+    LeftOpen(NodeId),
     /// A program on this node has given it up, and none has it open for writing on another.
     GivenUp(NodeId),
 }
@@ -89,8 +91,8 @@ impl Edit<'_, '_> {
     /// Takes the unfinished version in `slot` from its name, now that its `hold` has ended. Nothing changes if it has the bytes of
     /// the last finished one.
     pub fn set_aside(&mut self, slot: SlotRef, hold: &Hold, ending: Ending) -> Option<SetAside> {
-        let (Ending::NodeLost(node) | Ending::GivenUp(node)) = ending;
-        let may_be_open = ending == Ending::NodeLost(node);
+        let (Ending::Died(node) | Ending::LeftOpen(node) | Ending::GivenUp(node)) = ending;
+        let may_be_open = ending != Ending::GivenUp(node);
         self.slot(slot).hold = Some(hold.clone());
         let whole = self.slot(slot).public().filter(|public| hold.may_fall_back_to(public));
         // Its writer may still run, and open the folder up in the belief that the old bytes are gone.
@@ -116,8 +118,7 @@ impl Edit<'_, '_> {
         }
         let is_somebodys_work = match &stand_in {
             _ if file.body.bytes_apart().is_some() => stand_in.is_some() || !is_lock_name(&file.place.name),
-            // It may have been emptied on purpose, by a program whose last close has only just returned.
-            Some(_) if may_be_open && hold.saved && !hold.writing.is_unasked => true,
+            Some(_) if ending == Ending::Died(node) && hold.was_just_closed() => true,
             Some(whole) => {
                 hold.public_attrs.is_some()
                     && notes(&file.attrs).any(|(name, value)| whole.attrs.xattrs.get(name) != Some(value))

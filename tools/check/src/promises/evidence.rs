@@ -51,6 +51,12 @@ impl Saved<'_> {
                 && self.lost_its_mount_in(&["write"])
     }
 
+    /// Whether its node ended while it was writing a new file, or a temporary one. What it had written may be kept under a marked name.
+    pub fn left_new_file(&self) -> bool {
+        (self.save.pattern == Pattern::Create || !self.save.pattern.in_place())
+            && self.lost_its_mount_in(&["write", "fsync", "close"])
+    }
+
     /// Whether its node ended during one of these steps.
     pub fn lost_its_mount_in(&self, steps: &[&str]) -> bool {
         matches!(&self.call.outcome, Outcome::Failed(error)

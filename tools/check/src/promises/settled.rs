@@ -6,7 +6,9 @@ use std::path::Path;
 use super::evidence::{Evidence, LOST_RACE, Survey};
 use super::{Promise, Verdict};
 use crate::history::{Call, Conflict, NEVER, Op, Outcome, Seen, Version};
-use crate::layout::{Area, QUARANTINE, RECOVERED, ROOT, file_key, is_conflict_copy, site_of};
+use crate::layout::{
+    Area, QUARANTINE, RECOVERED, ROOT, file_key, is_conflict_copy, is_marked_unfinished, site_of,
+};
 
 pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
     check_names(evidence, verdict);
@@ -176,10 +178,18 @@ fn check_records(evidence: &Evidence, verdict: &mut Verdict) {
         changes.dedup_by(|a, b| matches!((&a.op, &b.op), (Op::Append(..), Op::Append(..))));
         changes.len()
     };
+    let is_marked = |record: &Conflict| record.copy_path.as_deref().is_some_and(is_marked_unfinished);
+    let records_of = |path: &str, are_marked| {
+        records
+            .iter()
+            .filter(|it| file_key(&inside(it)) == file_key(path) && is_marked(it) == are_marked)
+            .count()
+    };
+    let left_new = |path: &str| evidence.saves_of(path).iter().filter(|saved| saved.left_new_file()).count();
     let needless = |path: &str| {
         matches!(Area::of(path), Area::Own(_) | Area::Archive)
-            && records.iter().filter(|record| file_key(&inside(record)) == file_key(path)).count()
-                > unfinished(evidence, path, call).len() + doubled(path)
+            && (records_of(path, false) > unfinished(evidence, path, call).len() + doubled(path)
+                || records_of(path, true) > left_new(path))
     };
     if let Some(record) = records.iter().find(|record| needless(&inside(record))) {
         verdict.accuse(

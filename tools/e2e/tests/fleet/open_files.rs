@@ -28,7 +28,10 @@ fn start_writing(lab: &Lab, node: &str) -> Program {
 fn assert_nothing_is_lost(lab: &Lab, copies: &str) {
     converge(lab);
     let shore = lab.mount("shore");
-    assert_eq!(sh(&shore, "cat log new emptied patched recreated"), "whole\nhalfhalfwhole\nwhole\nwhole\n");
+    assert_eq!(
+        sh(&shore, "! test -e new && cat log 'new (unfinished from vessel '* emptied patched recreated"),
+        "whole\nhalfhalfwhole\nwhole\nwhole\n"
+    );
     assert_eq!(sh(&shore, "cat *conflict*"), copies, "{:?}", listing(&shore));
     assert_eq!(sh(&shore, "stat -c %a * | sort -u"), "600\n");
 }
@@ -107,6 +110,14 @@ fn a_stop_saves_mapped_pages_and_syncfs_saves_the_rest() {
 const REDIRECT: &str =
     "first = os.open('plan', os.O_WRONLY | os.O_TRUNC); output = os.dup(first); os.close(first)";
 
+/// Within a second of an empty close, the node cannot know that it was not the last. Its death then leaves one empty copy.
+fn assert_whole_with_no_other_bytes(lab: &Lab, text: &str) {
+    assert_eq!(sh(lab.mount("shore"), "cat plan"), text);
+    let mut others = listing(lab.mount("shore"));
+    others.retain(|file| !file.starts_with("plan = "));
+    assert!(others.is_empty() || others == ["plan (conflict from vessel) = "], "{others:?}");
+}
+
 fn fleet_with_a_plan() -> (Lab, Program) {
     let lab = fleet(Topology::new([Site::new("shore"), Site::new("vessel")]));
     sh(lab.mount("shore"), "echo whole > plan");
@@ -126,7 +137,7 @@ fn a_crash_does_not_publish_a_file_that_a_shell_has_emptied_for_a_command() {
     drop(program);
     lab.start("vessel").unwrap();
     converge(&lab);
-    assert_eq!(sh(lab.mount("shore"), "ls; cat plan"), "plan\nwhole\n");
+    assert_whole_with_no_other_bytes(&lab, "whole\n");
 }
 
 #[test]
@@ -141,11 +152,11 @@ fn nor_one_that_a_program_has_emptied_and_left_to_its_child() {
     drop(program);
     lab.start("vessel").unwrap();
     converge(&lab);
-    assert_eq!(sh(lab.mount("shore"), "ls; cat plan"), "plan\nwhole\n");
+    assert_whole_with_no_other_bytes(&lab, "whole\n");
 }
 
 #[test]
-fn a_backup_of_a_file_that_a_shell_has_emptied_for_a_command_leaves_no_empty_copy() {
+fn a_backup_of_a_file_that_a_shell_has_emptied_for_a_command_leaves_the_name_to_its_output() {
     if !privileged() {
         return;
     }
@@ -160,11 +171,11 @@ fn a_backup_of_a_file_that_a_shell_has_emptied_for_a_command_leaves_no_empty_cop
     lab.roll_back("vessel", "busy").unwrap();
     lab.start("vessel").unwrap();
     converge(&lab);
-    assert_eq!(sh(lab.mount("shore"), "ls; cat plan"), "plan\nnewer");
+    assert_whole_with_no_other_bytes(&lab, "newer");
 }
 
 #[test]
-fn a_file_that_was_emptied_and_closed_stays_empty_after_a_crash() {
+fn a_file_that_was_emptied_and_closed_is_empty_after_a_crash_or_has_an_empty_copy() {
     if !privileged() {
         return;
     }
@@ -179,7 +190,10 @@ fn a_file_that_was_emptied_and_closed_stays_empty_after_a_crash() {
     drop(program);
     lab.start("vessel").unwrap();
     converge(&lab);
-    assert_eq!(sh(lab.mount("shore"), "ls; cat plan"), "plan\n");
+    // The release may have been quicker than the signal.
+    let mut found = listing(lab.mount("shore"));
+    found.sort_by_key(String::len);
+    assert!(found == ["plan = "] || found == ["plan = whole", "plan (conflict from vessel) = "], "{found:?}");
 }
 
 #[test]

@@ -58,7 +58,7 @@ fn a_seeded_site_is_sent_only_what_is_new_and_is_a_site_like_any_other() {
     lab.heal_all().unwrap();
     converge(&lab);
     assert_eq!(
-        sh(&skarv, "cat new log later; cat plan* | sort"),
+        sh(&skarv, "cat new* log later; cat plan* | sort"),
         "unfinished\n1\nunfinished\nlater\nshore\nskarv\n"
     );
     assert!(lab.wire_between("shore", "skarv").sent_bytes < 200_000);

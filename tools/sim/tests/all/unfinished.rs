@@ -311,7 +311,7 @@ impl Story {
         let mut back = self.clone();
         back.wake();
         back.execute(Command::Seal);
-        back.check(shown(&back) == before || self.item.is_copy, "a pause has changed what is shown");
+        back.check(shown(&back) == before || self.is_contested, "a pause has changed what is shown");
         back.check(!is_plain || Log::new(&back.site.rows).held() == logged, "a pause has been logged");
     }
 

@@ -1,0 +1,79 @@
+# When an open file is finished
+
+## The problem
+
+FUSE does not say which `close` is the last, and sends its release only after that has returned. Nor can a site tell a paused node from a dead one.
+Up to 0ec16ca0 the mount guessed: from the system call that a closer was in, from who had the file as its output, from process names and from timers. A `Writer` had 14 fields, and its `Closing` seven states.
+After 10 s of silence the site set each rewrite aside, and the node tried to undo that by name when it came back. The mechanism bred 60 bugs, and some of its scripts demanded opposite results from the same calls.
+
+## The design
+
+**One state machine for each open file**, in `crates/file_state`. Its events are the kernel's requests, and its actions are `Save`, `Release`, `BreakOff`, `Discard` and `Share`. Its five rules head `lib.rs`.
+`fs/src/open/closing.rs` turns calls into events, and `fs/src/open/finishing.rs` carries the actions out, in the file's turn. SQLite's code says what an `fsync` means (`Role::sync`) and which journal goes first.
+
+**The tree joins the nodes' verdicts** (`tree/src/local/hold.rs`), and does three things with a version that is not finished:
+
+| When | What happens | Where |
+|---|---|---|
+| Its node restarts or is removed, or its program gives it up | It is *set aside*: a conflict copy, or `NAME (unfinished from …)` if nothing else has the name | `unfinished.rs` |
+| It has been held for ten minutes and is new or has been closed, or `hawser wait` has waited 20 s for it | It is *shared*: a second file under the marked name, which goes in the entry that ends the hold | `unfinished.rs` |
+| Its node is silent | Its hold is *suspended*. The last finished version stands in, and the copy stays held. The node's next order undoes that, in the site log, before it does anything else | `silence.rs` |
+
+A copy's mark, `hawser.unfinished`, names the node that wrote it. Only that node's save, or one that replaces all, takes the name back. That replaces the rows that `resume.rs` kept.
+Suspension, sharing and the copy of writes under a lost lock need level 5. Below it, silence ends the hold, a save after a pause leaves a needless copy, and held bytes wait for their release.
+
+## Options
+
+**Silence as a mere view, with no row changed.** That was the plan: the name would derive the last finished version, and the half a copy. It was worked through on paper, and not built.
+
+- Handles force two inode numbers. The paused program must go on with the half, and a program that opens the name meanwhile with the old bytes. So one slot would show two faces, and every edit assumes one.
+- A draft masks other sites' changes to its object. A node that stayed dead would keep its site from converging.
+- Closed bytes must travel within ten minutes, which needs a real copy anyway.
+
+So the rows do change, and what is kept of the plan is what can be observed: silence logs nothing, the stand-in is found by its inode number wherever it has moved, and the return is one atomic step that no code in the mount knows of.
+
+**No offsets at all.** The plan let a handle hold from its first write until it syncs, whatever it wrote. Then a program that has changed one record, and sits idle, holds back another's synced record, and a crash takes that from the name.
+That breaks P8 (`synced-record-is-taken-back`). Letting any sync finish all breaks P10 (`patcher-publishes-half-a-rewrite`). So one fact about offsets stays: whether an open began at byte 0 and went on from there.
+
+**Forks.** A server may write in one process and sync in a fork (`sync-through-another-open`). That went by process names, and now goes by the kernel's `PF_FORKNOEXEC`. If `/proc` is silent, the sync finishes nothing.
+
+**A close within the last second.** The plan let any close keep the name if it was the last event. The children of `script > file` close it all the time, so most crashes would publish half of it.
+Only the closes in an open's first second of closing count. The price is that a crash between such a script's last close and its release makes the whole output a copy.
+
+**`wait` for closed bytes.** To wait until they are finished would hang a script whose own output is on the mount. It fetches them under the marked name after 20 s.
+
+## Wrong guesses
+
+- That a close which may be the last lets another node's save begin afresh. Two nodes' restatements then made a half public. The holds now merge, and the overwritten close is kept for a copy.
+- That emptying an empty file changes nothing. `echo >/dev/stderr` then finished its job's output.
+- That a paused node's emptied file could get its copy at once. Any pause during `command > file` would have shown one. It comes only if the node does not return.
+
+## What no system can do
+
+A program that closes a duplicate and goes on makes the same requests whether it has saved or paused (`first-save-through-duplicate-loses-its-name`, `half-closed-through-duplicate-takes-the-name`).
+So does one that empties a file and closes it, whether or not a job has inherited it. One of each pair must get a copy. A log that is opened with `O_TRUNC` is written as a document is, and stays until it is finished.
+
+## Bugs that this ends
+
+| Bug | Now | Test |
+|---|---|---|
+| A crash after a directory's sync published an empty file | An empty file that nobody finished goes | `crash-after-directory-sync-publishes-empty-file` |
+| A rename during a pause parted a file from its save | The stand-in is followed | `rename-during-pause-parts-file-from-its-save` |
+| A pause hid a new file | The return brings it back | `pause-hides-new-file-until-saved` |
+| A pause lost commits that had no journal | They become a copy | `pause-drops-commits-that-have-no-journal` |
+| K26, K146: half a file under its name elsewhere | The marked name | `paused-duplicate-publishes-half-a-rewrite`, `stop-calls-half-a-file-finished`, `a_slow_new_file_travels_under_a_marked_name` |
+| K30: an empty close took the name | It finishes nothing | `crash-after-empty-close-gives-it-the-name` |
+| A stop undid the removal of an attribute | The old version loses it too | `stop-in-rewrite-undoes-removal-of-attribute` |
+| A file that had merged with an open one kept that one's time | It gets its own back when they part | `simulated-resolve-publishes-file-before-its-release` |
+
+## Checks
+
+- `cargo test -p hawser-file-state`: every sequence of six calls by two handles, with pauses, against a list of writes, and a crash after each call.
+- `cargo test -p hawser-sim unfinished`: the machine on a real replica, for every sequence of five steps with silences and a colleague, and then a crash or an end.
+
+## What is left
+
+- The simulator's random histories still make no unfinished rewrite.
+- `fs` is still one object. `crates/fs/layers` gives the order that its modules should have, and lists the uses that point upward; `scripts/lint-layers` lets that list only shrink.
+  Most come from `open`, whose calls run hooks of locks, SQLite and Samba. Next: move `opening.rs`, `writing.rs`, `closing.rs` and `appends.rs` into a layer above those, and put the callbacks of `Shared` behind traits.
+- Refused writes, mappings and databases are in no exhaustive test.
