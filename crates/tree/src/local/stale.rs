@@ -133,13 +133,6 @@ impl Edit<'_, '_> {
         if open.is_empty() || whole.is_empty() {
             return None;
         }
-        // While they were merged, they may have been given the time of an open one's unfinished bytes.
-        for slot in &whole {
-            let (seen, before) = (self.face(*slot).seen, self.slot(*slot).shown_before());
-            if let Some(mtime) = before.filter(|before| before.seen == seen).map(|before| before.mtime) {
-                self.face(*slot).mtime = mtime;
-            }
-        }
         self.yield_number(slots, inode);
         self.face(open[0]).ino = inode.ino;
         Some((open, whole))
