@@ -64,7 +64,6 @@ So does one that empties a file and closes it, whether or not a job has inherite
 | K26, K146: half a file under its name elsewhere | The marked name | `paused-duplicate-publishes-half-a-rewrite`, `stop-calls-half-a-file-finished`, `a_slow_new_file_travels_under_a_marked_name` |
 | K30: an empty close took the name | It finishes nothing | `crash-after-empty-close-gives-it-the-name` |
 | A stop undid the removal of an attribute | The old version loses it too | `stop-in-rewrite-undoes-removal-of-attribute` |
-| A file that had merged with an open one kept that one's time | It gets its own back when they part | `simulated-resolve-publishes-file-before-its-release` |
 
 ## Checks
 

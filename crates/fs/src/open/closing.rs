@@ -190,6 +190,12 @@ impl FileSystem {
         }
         let began_afresh = state.progress.began_afresh(handle.id);
         drop(state);
+        // Another program may have read these records and built on them, though it has not written yet.
+        let is_partner =
+            |it: &Handle| it.file.ino == file.ino && it.may_write() && it.process != handle.process;
+        if !began_afresh && !self.0.handles.those(is_partner).is_empty() {
+            return None;
+        }
         // Afterwards the handle may be left with the last finished version.
         let saved = self.save_if_written(file, &turn).await;
         let half = file.state.lock().await.base();

@@ -194,7 +194,8 @@ impl Edit<'_, '_> {
         let is_finished = (is_save || replaced.is_some()) && !is_backup_of(&from.name, &to.name);
         self.saved = is_finished.then_some(source.ino());
         if let Some(replaced) = replaced {
-            let inode = self.inode_for_reuse(&moving, to_dir.members[0]);
+            let mut inode = self.inode_for_reuse(&moving, to_dir.members[0]);
+            self.disown_beginning(&mut inode);
             self.take(&moving);
             self.replace(&to_dir, &to.name, &replaced, inode, read);
         } else {

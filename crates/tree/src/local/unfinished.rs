@@ -15,7 +15,7 @@ use crate::shown::face::Face;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, load};
 use crate::view::Thing;
-use crate::{Ino, LastShown, Manner, Overwrites, Save, UNFINISHED_XATTR, View, is_lock_name};
+use crate::{Fate, Ino, LastShown, Manner, Overwrites, Save, UNFINISHED_XATTR, View, is_lock_name};
 
 /// Why a version will not be finished.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -201,6 +201,15 @@ impl Edit<'_, '_> {
             mark(&mut inode.attrs, node);
         }
         is_own
+    }
+
+    /// Call it when a file that may still be growing replaces another. What it had synced is only its beginning, and no version of that other.
+    pub fn disown_beginning(&self, inode: &mut Inode) {
+        let is_known = self.tree.view().level() >= Level::UNFINISHED_FILES;
+        let is_growing = |hold: &&mut Hold| hold.writing.fate == Fate::Unfinished && !hold.is_log;
+        if let Some(hold) = inode.hold.as_mut().filter(|hold| is_known && is_growing(hold)) {
+            (hold.public, hold.public_attrs) = (None, None);
+        }
     }
 
     /// Call it when the `hold` on `slot` has ended well, with that of `node`.
