@@ -61,7 +61,7 @@ So does one that empties a file and closes it, whether or not a job has inherite
 | A rename during a pause parted a file from its save | The stand-in is followed | `rename-during-pause-parts-file-from-its-save` |
 | A pause hid a new file | The return brings it back | `pause-hides-new-file-until-saved` |
 | A pause lost commits that had no journal | They become a copy | `pause-drops-commits-that-have-no-journal` |
-| K26, K146: half a file under its name elsewhere | The marked name | `paused-duplicate-publishes-half-a-rewrite`, `stop-calls-half-a-file-finished`, `a_slow_new_file_travels_under_a_marked_name` |
+| K26, K146: half a file under its name elsewhere | The marked name | `paused-duplicate-publishes-half-a-rewrite`, `stop-calls-half-a-file-finished`, `a_slow_new_file_travels_under_a_marked_name_and_a_rewrite_never` |
 | K30: an empty close took the name | It finishes nothing | `crash-after-empty-close-gives-it-the-name` |
 | A stop undid the removal of an attribute | The old version loses it too | `stop-in-rewrite-undoes-removal-of-attribute` |
 

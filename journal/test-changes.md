@@ -614,3 +614,21 @@ Each **awaits a verdict**. All needed a save that is refused after its writes we
 
 | Test | Change | Verdict |
 | `mirror-takes-lost-file-for-deleted`, `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence` | They need a save that is lost whole, and got it from one bad sector, which was a bug. The pack now loses all from that sector on. Stories and verdicts are unchanged | Awaits a verdict |
+
+## With the state machine for open files
+
+Each **awaits a verdict**. Most demanded that the node guess which close was the last, which [it no longer does](finishing.md). Those marked *weaker* demand less than they did.
+
+| Test | Demanded | Demands now |
+|---|---|---|
+| `crash-demotes-save-whose-duplicate-is-open`, `first-save-through-duplicate-loses-its-name`, `next-rewrite-undoes-save-whose-duplicate-is-open`, `rewrite-through-duplicate-undoes-its-saves`, `overwrite-through-duplicate-by-other-ways` | What was closed through a duplicate keeps the name after a crash | *Weaker.* The last finished version has the name, and what was closed is whole in a copy |
+| `open-file-withholds-its-save`, `idle-emptier-holds-back-anothers-save` | The closed bytes reach the other site under the real name | *Weaker.* `hawser wait` brings them under a marked name, and the release under the real one |
+| `log-opened-otherwise-stays-at-its-site` | A log that was emptied at its open travels as it grows | *Weaker.* It stays until it is finished. The one that got `O_APPEND` by `fcntl` must travel |
+| `half-copied-file-passes-for-whole`, `stop-calls-half-a-file-finished`, `samba-client-that-leaves-finishes-nothing`, `open_files::assert_nothing_is_lost`, and in `fs` the tests of a slow new file and of files that only grew | `status` calls the half unfinished | The half is under the marked name, and not under the real one |
+| `restored-half-passes-for-whole` | The half keeps the name after a crash, and there are two versions | It first keeps the copy with `resolve`, and takes the newest and the oldest version. The verdict is the same |
+| `fs`: an open file is renamed over another, and its node goes | The half has the name, and is called unfinished | The old file has the name, and the half is a copy |
+| `fs`: a node comes back from silence | The test sends `NodeGone` | It sends `NodeSilent` and `NodeBack`, as the site now does. The verdicts are the same |
+| `open_files::`, three tests of a shell's redirection | The old file, and no copy | *Weaker.* The old file, and at most one copy, which is empty. Which happens depends on whether a second has passed |
+| `open_files::a_file_that_was_emptied_and_closed_…` | The file is empty after a crash | *Weaker.* Or, if the release had not come, it is the old one beside an empty copy |
+| `seeds::`, a seed with an unfinished file | The file is read as `new` | As `new*`, since its name is marked |
+| The checker's needless copies | No record for a new file of a single writer | *Weaker.* One under a marked name for each new file whose node ended while writing it |

@@ -17,7 +17,7 @@ for file in files: os.write(file, b'half')"
 must sync "$A/plan" "$A/survey"
 must lab pause bergen-3
 must within 60 grep -q old "$B/plan"
-[ ! -e "$B/survey" ] && [ "$(cat "$B/plan (conflict"* "$B/survey (unfinished"*)" = halfhalf ] || shows "the neighbour has $(ls -m "$B")"
+[[ ! -e $B/survey && $(cat "$B/plan (conflict"* "$B/survey (unfinished"*) == halfhalf ]] || shows "the neighbour has $(ls -m "$B")"
 must save "$B/later" later
 must within 60 grep -q later "$S/later"
 [ "$(ls -m "$S")" = "later, plan" ] || shows "during the pause the vessel has $(ls -m "$S")"
