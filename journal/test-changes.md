@@ -625,7 +625,7 @@ Each **awaits a verdict**. Most demanded that the node guess which close was the
 | `open-file-withholds-its-save`, `idle-emptier-holds-back-anothers-save` | The closed bytes reach the other site under the real name | *Weaker.* `hawser wait` brings them under a marked name, and the release under the real one |
 | `log-opened-otherwise-stays-at-its-site` | A log that was emptied at its open travels as it grows | *Weaker.* It stays until it is finished. The one that got `O_APPEND` by `fcntl` must travel |
 | `half-copied-file-passes-for-whole`, `stop-calls-half-a-file-finished`, `samba-client-that-leaves-finishes-nothing`, `open_files::assert_nothing_is_lost`, and in `fs` the tests of a slow new file and of files that only grew | `status` calls the half unfinished | The half is under the marked name, and not under the real one |
-| `restored-half-passes-for-whole` | The half keeps the name after a crash, and there are two versions | It first keeps the copy with `resolve`, and takes the newest and the oldest version. The verdict is the same |
+| `restored-half-passes-for-whole` | The half keeps the name after a crash, and there are two versions | It first keeps the copy with `resolve`, which makes a third version. The verdict is the same |
 | `fs`: an open file is renamed over another, and its node goes | The half has the name, and is called unfinished | The old file has the name, and the half is a copy |
 | `fs`: a node comes back from silence | The test sends `NodeGone` | It sends `NodeSilent` and `NodeBack`, as the site now does. The verdicts are the same |
 | `open_files::`, three tests of a shell's redirection | The old file, and no copy | *Weaker.* The old file, and at most one copy, which is empty. Which happens depends on whether a second has passed |
