@@ -157,7 +157,7 @@ impl FileSystem {
 
     /// `handle` is being released. If it made a lock file and lost that, its program is about to remove another's.
     pub(crate) async fn let_go_of_name(&self, handle: &Handle) {
-        if !handle.file.maker.lock().as_ref().is_some_and(|maker| maker.handle == handle.id) {
+        if handle.file.maker.lock().as_ref().is_none_or(|maker| maker.handle != handle.id) {
             return;
         }
         let is_lost = self.0.site.lost_names().contains(&handle.file.ino);

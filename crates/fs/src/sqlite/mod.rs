@@ -68,7 +68,7 @@ impl Role {
     pub fn sync(self, handle: &Handle, state: &State) -> Option<Event> {
         // A database's writer may have been killed, and its journal has yet to be rolled back.
         let is_bystander = !handle.has_part_in(state);
-        if !self.stays_here && !(is_bystander && state.is_database_itself()) {
+        if !(self.stays_here || is_bystander && state.is_database_itself()) {
             return state.database.map(|_| Event::FinishAll);
         }
         Some(if is_bystander && state.unsaved.is_some() { Event::Flush } else { handle.closing(state) })
