@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use hawser_model::{FleetChange, NodeId};
 use hawser_replica::Command;
-use hawser_sitelog::Handling;
+use hawser_sitelog::{Handling, Role};
 use hawser_tree::{Call, DraftInfo};
 use tokio::time::sleep;
 
@@ -166,8 +166,28 @@ impl Site {
         }
     }
 
+    /// Shares the files of all silent nodes, once those that are down have been given up too. Returns whether there were any.
+    pub async fn share_files_of_absent_nodes(&self) -> bool {
+        let is_awaited = |node: NodeId| {
+            let view = self.view();
+            !view.tree().held_by(node).is_empty() && !view.tree().silent_writers().contains(&node)
+        };
+        for _ in 0..2 * MISSED_ROLL_CALLS {
+            if !self.nodes().iter().any(|it| it.role == Role::Down && is_awaited(it.member.id)) {
+                break;
+            }
+            sleep(ROLL_CALL).await;
+        }
+        let (silent, mut has_shared) = (self.fresh().await.tree().silent_writers(), false);
+        for node in silent {
+            has_shared |= !self.view().tree().held_by(node).is_empty();
+            self.share_files_of(node).await;
+        }
+        has_shared
+    }
+
     /// [Shares](Call::Share) the files that a silent node holds.
-    pub async fn share_files_of(&self, node: NodeId) {
+    async fn share_files_of(&self, node: NodeId) {
         let held = self.view().tree().held_by(node);
         for ino in held {
             // It can fail only if the file is gone, and its hold with it.

@@ -159,10 +159,16 @@ pub(crate) struct Marks {
 
 /// Names all that this site had saved or received when this was called.
 pub(crate) async fn take(site: &Site) -> Vector {
-    let silent = site.fresh().await.tree().silent_writers();
-    for node in silent {
-        site.share_files_of(node).await;
+    site.share_files_of_absent_nodes().await;
+    await_saves(site).await;
+    // A node may have fallen silent meanwhile, with a file that it had closed.
+    if site.share_files_of_absent_nodes().await {
+        await_saves(site).await;
     }
+    site.view().log().held()
+}
+
+async fn await_saves(site: &Site) {
     // A file that was closed is saved, but it has no entry until its last handle has gone too.
     let (shared, has_shared) = (Mutex::new(HashMap::<Ino, HashSet<_>>::new()), Mutex::new(HashSet::new()));
     // A busy database's log always has more. But the second version from now was begun later, so it has all that is there now.
@@ -190,7 +196,6 @@ pub(crate) async fn take(site: &Site) -> Vector {
         () = sealed => {}
         () = share => {}
     }
-    site.view().log().held()
 }
 
 /// Waits for the drafts that `matter` now to be sealed in their own time. Sealing them early could
