@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use hawser_model::{AttrChange, Attrs, Barrier, Barriers, Body, Name, ObjectId, Place, Seen, VersionId};
+use hawser_replica::Undo;
 use hawser_tree::{Branch, Item, Object, Reader, Stamp, Version, View};
 
 use crate::changes::{Change, Changes, What};
@@ -75,10 +76,11 @@ impl<'a> Rewind<'a> {
         Self { view, changes, lines: BTreeMap::new() }
     }
 
-    /// The line that a change was to, with its object.
+    /// The line that a change was to, or that this [goes on as](crate::renamed), and the object that the change names.
     pub(crate) fn subject(&self, change: &Change) -> Option<(Line, Object)> {
         let version = if let What::Saved(version) = change.what { version } else { change.seen.version };
-        self.line_of(Seen { version, ..change.seen })
+        let (line, object) = self.line_of(Seen { version, ..change.seen })?;
+        Some((self.changes.continued.get(&line).copied().unwrap_or(line), object))
     }
 
     pub(crate) fn line_of(&self, seen: Seen) -> Option<(Line, Object)> {
@@ -89,7 +91,10 @@ impl<'a> Rewind<'a> {
 
     pub(crate) fn pass(&mut self, change: &Change, is_undone: bool) {
         let Some((line, object)) = self.subject(change) else { return };
-        let rewound = self.lines.entry(line).or_insert_with(|| Rewound::new(&object.branches[line.1]));
+        if !self.lines.contains_key(&line) {
+            self.lines.extend(self.branch(line).map(|branch| (line, Rewound::new(&branch))));
+        }
+        let Some(rewound) = self.lines.get_mut(&line) else { return };
         match (&change.what, is_undone) {
             (What::Saved(version), true) => rewound.undo_save(self.view, &object, change.seen, *version),
             (_, true) => rewound.undo(change),
@@ -205,8 +210,8 @@ impl Rewound {
     fn keep(&mut self, what: &What) {
         self.has_kept_change = true;
         match what {
-            What::Deleted => self.stays_deleted = !self.state.exists,
-            What::Attributes(Some(fields)) => {
+            What::Deleted | What::DeletedCopy => self.stays_deleted = !self.state.exists,
+            What::Attributes(Some(Undo { changes: fields, .. })) => {
                 self.kept_fields.retain(|kept| !fields.iter().any(|it| it.is_of_same_field(kept)));
                 self.kept_fields.extend_from_slice(fields);
             }
@@ -222,18 +227,23 @@ impl Rewound {
         match &change.what {
             What::Made => state.exists &= self.has_kept_change,
             What::SavedWhileOpen => self.has_forgotten_version = true,
-            What::Deleted => state.exists |= !self.stays_deleted,
+            What::Deleted | What::DeletedCopy => state.exists |= !self.stays_deleted,
             // Otherwise the move has lost to another, or a later one is kept.
             What::Moved { from, to } | What::Pinned { from, to } if state.place == *to => {
                 state.place = from.clone()
             }
             What::Moved { .. } | What::Pinned { .. } | What::Saved(_) => {}
             What::Attributes(None) => self.has_unknown_attrs = true,
-            What::Attributes(Some(former)) => {
-                self.undone_fields.push((change.seen, former.clone()));
-                for field in
-                    former.iter().filter(|it| !self.kept_fields.iter().any(|kept| kept.is_of_same_field(it)))
-                {
+            What::Attributes(Some(Undo { changes, in_newest })) => {
+                self.undone_fields.push((change.seen, changes.clone()));
+                let is_kept = |it: &AttrChange| self.kept_fields.iter().any(|kept| kept.is_of_same_field(it));
+                // A copy may go only if its value gets the name back.
+                let keeps_copies = changes.iter().chain(in_newest).any(is_kept);
+                for field in changes.iter().chain(in_newest).filter(|it| !is_kept(it)) {
+                    let is_copy = |(name, _)| state.attrs.xattr_copies().any(|(copy, _)| copy == name);
+                    if keeps_copies && field.xattr().is_some_and(is_copy) {
+                        continue;
+                    }
                     let mtime = state.attrs.apply(field).filter(|_| state.version.id == change.seen.version);
                     state.version.mtime = mtime.unwrap_or(state.version.mtime);
                 }

@@ -320,6 +320,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             writer.head.committing &= !cold;
             if *cold {
                 tree.start_cold(writer.head.lamport);
+                crate::log::stops::note(tree);
             }
             // What was right to do in its last life, such as opening an epoch, may not be in this.
             rehearsal::abandon(tree.txn());
@@ -354,7 +355,10 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         Command::NodeSilent(node) => tree.node_silent(*node, writer),
         Command::NodeBack(node) => tree.node_back(*node, writer),
         Command::Locked(ino, is_locked) => tree.set_locked(*ino, *is_locked),
-        Command::Land(versions) => writer.land(tree, versions),
+        Command::Land(versions) => {
+            crate::log::landings::note(tree, versions);
+            writer.land(tree, versions)
+        }
         Command::LandDelivered(seen) => writer.land(tree, &[*seen]),
         Command::Discard(objects) => {
             let dropped: Vec<Op> = objects.iter().flat_map(|object| tree.discard(*object)).collect();

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use hawser_model::{
     Action, AttrChange, Attrs, Body, Level, MEMBER_XATTR, Name, ObjectId, Op, Passage, Place, Seen, SiteId,
-    Time,
+    Time, holds_values,
 };
 
 use super::edit::{Edit, Inode, Source};
 use super::namespace::require;
+use super::xattrs::check_growth;
 use crate::local::sketch::{Hold, LastClose};
 use crate::shown::face::{DRAFT, Face};
 use crate::storage::{Key, Table, load};
@@ -17,9 +18,6 @@ use crate::{
     Ascent, Branch, CallError, ConflictKind, Event, Fate, Ino, LastSaves, LastShown, Manner, Note, NoteKind,
     Overwrites, Save, UNFINISHED_XATTR, View,
 };
-
-/// The most bytes of extended attributes that a call may give one file.
-const MAX_XATTR_BYTES: usize = 128 * 1024;
 
 /// How many unlinked inode numbers are remembered. A save to one that has been forgotten is taken
 /// for a save to a file that another site deleted, which errs on the side of keeping it.
@@ -301,12 +299,13 @@ impl Edit<'_, '_> {
     ) -> Result<Ino, CallError> {
         let mut thing = self.tree.view().thing(ino)?;
         require(changes.iter().all(AttrChange::is_valid), CallError::Invalid)?;
-        let mut attrs = thing.attrs();
-        let bytes_before = attrs.xattr_bytes();
+        let before = thing.attrs();
+        let mut attrs = before.clone();
         let mtime = changes.iter().filter_map(|change| attrs.apply(change)).last();
-        // Sites that add attributes at the same time can pass the bound, and must be able to get back under it.
-        if attrs.xattr_bytes() > bytes_before {
-            check_attrs(&attrs)?;
+        check_growth(&before, &attrs)?;
+        let names = || changes.iter().filter_map(AttrChange::xattr).map(|(name, _)| name);
+        if names().any(holds_values) {
+            self.store_copies(&thing, |name| names().any(|changed| changed == name));
         }
         if thing.is_directory() && thing.leader().attrs.loses_barrier(&attrs) {
             self.prepare_to_expose(&thing);
@@ -347,11 +346,19 @@ impl Edit<'_, '_> {
                 self.follows.extend(self.tree.view().new_files_in(directory));
             }
         }
+        if before.xattr_copies().next().is_some() && attrs.xattr_copies().next().is_none() {
+            self.close_records_of_values(&thing);
+        }
         Ok(ino)
     }
 
     /// Closes a conflict record.
     pub fn dismiss(&mut self, ino: Ino, kind: ConflictKind, site: SiteId, lost: Option<&Name>) {
+        if kind == ConflictKind::AttributeAttribute
+            && let Ok(thing) = self.tree.view().thing(ino)
+        {
+            self.store_copies(&thing, |_| true);
+        }
         let is_meant = |note: &&Note| {
             let name = if let NoteKind::LostFile(name) = &note.kind { Some(name) } else { None };
             (note.by.site, ConflictKind::from(&note.kind), name) == (site, kind, lost)
@@ -491,9 +498,4 @@ fn kept_key(ino: Ino) -> Key {
 
 fn unlinked_key(ino: Ino) -> Key {
     Key::new().number(ino.0 % UNLINKED_SLOTS)
-}
-
-pub(super) fn check_attrs(attrs: &Attrs) -> Result<(), CallError> {
-    require(attrs.is_valid(), CallError::Invalid)?;
-    require(attrs.xattr_bytes() <= MAX_XATTR_BYTES, CallError::AttrsTooLarge)
 }

@@ -7,6 +7,7 @@ mod names;
 mod past;
 mod progress;
 mod relatives;
+mod target;
 pub(crate) mod wards;
 
 use std::cell::{OnceCell, RefCell};
@@ -20,6 +21,7 @@ pub(crate) use names::{Directory, Thing};
 pub use past::{Holding, Past};
 pub use progress::{DraftInfo, Need, Want};
 pub use relatives::{Relative, kinship};
+pub use target::Target;
 
 use crate::header::{GENESIS_KEY, HEADER_KEY, Header};
 use crate::shown::index::{Tenant, name_key};
@@ -116,7 +118,9 @@ impl<'a> View<'a> {
 
     /// What a name in a directory stands for.
     pub fn lookup(&self, dir: Ino, name: &Name) -> Result<Item, CallError> {
-        let thing = self.thing_named(&self.directory(dir)?, name).ok_or(CallError::NotFound)?;
+        let thing = self.thing_named(&self.directory(dir)?, name);
+        let thing =
+            thing.filter(|it| !self.header.names.confuse(&it.name, name)).ok_or(CallError::NotFound)?;
         Ok(self.item(&thing))
     }
 
@@ -332,7 +336,11 @@ impl<'a> View<'a> {
             ino: thing.ino(),
             seen: leader.seen,
             mtime: listed.unwrap_or(leader.mtime),
-            ctime: listings.iter().map(|it| it.changed).fold(record.ctime, Time::max),
+            ctime: listings
+                .iter()
+                .map(|it| it.changed)
+                .chain(self.date_to_come(thing))
+                .fold(record.ctime, Time::max),
             atime: record.atime.unwrap_or(leader.mtime),
             author: leader.author.site,
             is_copy: thing.is_copy(),

@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use hawser_model::{Attrs, Content, Name, ObjectId};
+use hawser_model::{Attrs, Content, Name, ObjectId, Seen};
 
 use super::View;
 use crate::shown::conflict_name::{self, Label, Original};
@@ -67,6 +67,17 @@ impl Thing {
         let mut attrs = self.leader().attrs.clone();
         self.faces[1..].iter().for_each(|face| attrs.merge_xattrs(&face.attrs));
         if self.is_directory() { attrs.without_membership() } else { attrs }
+    }
+
+    /// The first face that gives an attribute another value than an earlier one does.
+    pub fn face_with_other_value(&self) -> Option<&Face> {
+        let (first, others) = self.faces.split_first().filter(|(_, others)| !others.is_empty())?;
+        let mut earlier = first.attrs.clone();
+        others.iter().find(|face| {
+            let differs = face.attrs.has_other_value_than(&earlier);
+            earlier.merge_xattrs(&face.attrs);
+            differs
+        })
     }
 
     /// The oldest at this site, so that a newcomer which merges in does not change it.
@@ -189,6 +200,13 @@ impl View<'_> {
                     && self.tenants(&dir.members, &self.key(name)).is_empty()
             })
             .expect("a directory has fewer names than there are attempts")
+    }
+
+    /// The name that a version has, or would have, as a conflict copy where its branch is.
+    pub fn name_as_copy(&self, seen: Seen) -> Option<Name> {
+        let object = self.object(seen.object)?;
+        // No name depends on the inode number.
+        Some(self.copy_name(&Face::new(seen.object, &object, &self.find(&object, seen)?, Ino::ROOT), 0))
     }
 
     /// The conflict name that `face` tries after so many others.
