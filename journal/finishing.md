@@ -47,6 +47,9 @@ Only the closes in an open's first second of closing count. The price is that a 
 - That a close which may be the last lets another node's save begin afresh. Two nodes' restatements then made a half public. The holds now merge, and the overwritten close is kept for a copy.
 - That emptying an empty file changes nothing. `echo >/dev/stderr` then finished its job's output.
 - That a paused node's emptied file could get its copy at once. Any pause during `command > file` would have shown one. It comes only if the node does not return.
+- That a `wait` need only look for silent nodes when it begins. One that began just after a kill returned, and the copies came five minutes later. It now waits for a node that is down to be given up.
+- That a refused close leaves staged writes for the next open to wait out. After a shell's redirection the site has the empty file and nothing is staged, so `cat` could be quicker than the release.
+- That an open file which is renamed over another may fall back to what it had synced. That was a header, and took a whole drawing's place (`other-nodes-rename-leaves-writes-behind`).
 
 ## What no system can do
 
@@ -72,6 +75,8 @@ So does one that empties a file and closes it, whether or not a job has inherite
 
 ## What is left
 
+- `simulated-resolve-publishes-file-before-its-release` still shows. Its header has the cause, and the remedy that failed.
+- The audit's judge knows nothing of marked names, and the audit has not run on this.
 - The simulator's random histories still make no unfinished rewrite.
 - `fs` is still one object. `crates/fs/layers` gives the order that its modules should have, and lists the uses that point upward; `scripts/lint-layers` lets that list only shrink.
   Most come from `open`, whose calls run hooks of locks, SQLite and Samba. Next: move `opening.rs`, `writing.rs`, `closing.rs` and `appends.rs` into a layer above those, and put the callbacks of `Shared` behind traits.

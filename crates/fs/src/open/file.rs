@@ -256,6 +256,10 @@ impl OpenFile {
             }
             tokio::time::sleep(RELEASE_FOLLOWS_WITHIN / 50).await;
         }
+        // The release may have begun, and the site not have put the last saved version back yet.
+        if self.state.lock().await.failed_close.is_some() {
+            drop(tokio::time::timeout(4 * RELEASE_FOLLOWS_WITHIN, self.releasing.write()).await);
+        }
     }
 
     /// Waits for the release that follows a close which has just saved the file, unless that was not the last close.
@@ -384,7 +388,9 @@ impl State {
     }
 
     fn has_writes_to_discard(&self) -> bool {
-        self.progress.has_failed_writes() && !self.is_built_on()
+        // A shell has closed the file once it had emptied it, so the site may have that, and nothing be staged.
+        let is_held_in_vain = self.progress.holders().any(|id| self.progress.has_failed(id));
+        (self.progress.has_failed_writes() || is_held_in_vain) && !self.is_built_on()
     }
 
     /// Takes the unsaved writes from the file, and has their handles fail from now on.
