@@ -47,7 +47,8 @@ Only the closes in an open's first second of closing count. The price is that a 
 - That a close which may be the last lets another node's save begin afresh. Two nodes' restatements then made a half public. The holds now merge, and the overwritten close is kept for a copy.
 - That emptying an empty file changes nothing. `echo >/dev/stderr` then finished its job's output.
 - That a paused node's emptied file could get its copy at once. Any pause during `command > file` would have shown one. It comes only if the node does not return.
-- That a `wait` need only look for silent nodes when it begins. One that began just after a kill returned, and the copies came five minutes later. It now waits for a node that is down to be given up.
+- That a `wait` need only look for silent nodes when it begins. It now looks again at its end, and waits for a node that is down to be given up.
+  One that comes before a killed node counts as down still returns without that node's halves, which are no saves.
 - That a refused close leaves staged writes for the next open to wait out. After a shell's redirection the site has the empty file and nothing is staged, so `cat` could be quicker than the release.
 - That an open file which is renamed over another may fall back to what it had synced. That was a header, and took a whole drawing's place (`other-nodes-rename-leaves-writes-behind`).
 
@@ -74,6 +75,17 @@ So does one that empties a file and closes it, whether or not a job has inherite
 - `cargo test -p hawser-sim unfinished`: the machine on a real replica, for every sequence of five steps with silences and a colleague, and then a crash or an end.
 
 ## What is left
+
+First, these checks:
+
+- **Never run:** the checker, with its allowance for marked names; `hawser-formats`; the fleet tests from `full_disk::` on, except those of locks, open files, Samba, save patterns, seeds and SQLite; the stories' controls.
+- **Not run since the merge with 0.3.0's renames and attributes:** the stories, the simulator, the crates' own tests and clippy.
+- `open_files::writes_become_durable_by_themselves_…` timed out, since its wait came before the killed node was down. A second wait by hand let it pass. Its new line has not been compiled.
+- Three tests in `databases::` failed once, at a load of nearly 200: `programs_on_two_nodes_take_turns_…` with `locking protocol`, and the two of readers at both sites, whose messages were lost.
+  That on sites of one node has passed since, in 176 s. The others have not been run to their end again.
+- No story has a `wait` during which a node that has closed a file is given up, or forces an open between a refused close and its release.
+
+Then:
 
 - `simulated-resolve-publishes-file-before-its-release` still shows. Its header has the cause, and the remedy that failed.
 - The audit's judge knows nothing of marked names, and the audit has not run on this.

@@ -652,5 +652,6 @@ Each **awaits a verdict**. Most demanded that the node guess which close was the
 | `fs`: a node comes back from silence | The test sends `NodeGone` | It sends `NodeSilent` and `NodeBack`, as the site now does. The verdicts are the same |
 | `open_files::`, three tests of a shell's redirection | The old file, and no copy | *Weaker.* The old file, and at most one copy, which is empty. Which happens depends on whether a second has passed |
 | `open_files::a_file_that_was_emptied_and_closed_…` | The file is empty after a crash | *Weaker.* Or, if the release had not come, it is the old one beside an empty copy |
+| `open_files::writes_become_durable_by_themselves_…` | A dead node's halves reach the other site as soon as it is given up | *Weaker.* They reach it by a `hawser wait` after that |
 | `seeds::`, a seed with an unfinished file | The file is read as `new` | As `new*`, since its name is marked |
 | The checker's needless copies | No record for a new file of a single writer | *Weaker.* One under a marked name for each new file whose node ended while writing it |

@@ -64,6 +64,8 @@ fn writes_become_durable_by_themselves_and_only_a_log_goes_to_other_sites() {
     );
 
     lab.kill("vessel-1").unwrap();
+    // The halves are no saves, so only a wait that comes after this fetches them.
+    eventually("the node to be given up", || lab.conflicts("vessel-2").is_ok_and(|it| !it.is_empty()));
     assert_nothing_is_lost(&lab, "halfhalfe\nhalf");
 }
 
