@@ -655,3 +655,10 @@ Each **awaits a verdict**. Most demanded that the node guess which close was the
 | `open_files::writes_become_durable_by_themselves_…` | A dead node's halves reach the other site as soon as it is given up | *Weaker.* They reach it by a `hawser wait` after that |
 | `seeds::`, a seed with an unfinished file | The file is read as `new` | As `new*`, since its name is marked |
 | The checker's needless copies | No record for a new file of a single writer | *Weaker.* One under a marked name for each new file whose node ended while writing it |
+
+## Inode numbers at a rebuilt site
+
+| Test | Change | Verdict |
+| `rebuilt-site-forgets-stale-editor` | Only the setup. It used up inode numbers with empty files that never reached the log, which such files now do, so it could not be tried. It now uses another site's folders. It still demands that the directory's number has changed | As strict, by an independent reading |
+
+The same reader judged the new control of `retiring-drops-version-of-absent-author` an allowed trade. It no longer covers a third site that is switched off and intact.
