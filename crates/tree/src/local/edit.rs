@@ -157,7 +157,9 @@ impl<'t, 'a> Edit<'t, 'a> {
         // A change can reorder merged files, so first make it immaterial which of them leads.
         if !thing.is_directory() {
             let leader = self.face(slots[0]).clone();
-            slots.iter().for_each(|slot| self.face(*slot).mtime = leader.mtime);
+            let finished = slots.iter().find(|slot| self.slot(**slot).hold.is_none());
+            let mtime = finished.map_or(leader.mtime, |slot| self.face(*slot).mtime);
+            slots.iter().for_each(|slot| self.face(*slot).mtime = mtime);
             self.respell(&slots[1..], &leader.place.name);
         }
         slots

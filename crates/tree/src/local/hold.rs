@@ -12,7 +12,7 @@ use crate::shown::face::{Face, Kept};
 use crate::{Companion, DraftId, Fate, Ino, Item, NO_NODE, Tree, View};
 
 impl View<'_> {
-    pub(super) fn hold_on(&self, ino: Ino) -> Option<Hold> {
+    pub(crate) fn hold_on(&self, ino: Ino) -> Option<Hold> {
         let mut slots = self.record(self.owner_of(ino)?).sketch?.slots.into_iter();
         slots.find(|slot| slot.now.as_ref().is_some_and(|now| now.ino == ino))?.hold
     }

@@ -326,18 +326,27 @@ impl<'a> View<'a> {
         self.rows.scan(Table::Names, prefix.as_ref(), prefix.as_ref()).next().is_some()
     }
 
+    /// The modification time that a thing shows. Of merged files it is that of the first that is finished, since
+    /// the others take it, and nothing of an unfinished one may reach the log.
+    pub(crate) fn time_of(&self, thing: &Thing) -> Time {
+        let finished =
+            thing.faces.iter().find(|face| thing.faces.len() == 1 || self.hold_on(face.ino).is_none());
+        finished.unwrap_or(thing.leader()).mtime
+    }
+
     pub(crate) fn item(&self, thing: &Thing) -> Item {
         let leader = thing.leader();
         let record = self.decoded(leader.seen.object);
         let directories = thing.faces.iter().filter(|face| face.is_directory());
         let listings = Vec::from_iter(directories.filter_map(|face| self.listing(face.seen.object)));
+        let mtime = self.time_of(thing);
         let listed = listings.iter().filter(|it| !it.is_dated).map(|it| it.changed).max();
         Item {
             ino: thing.ino(),
             seen: leader.seen,
-            mtime: listed.unwrap_or(leader.mtime),
+            mtime: listed.unwrap_or(mtime),
             ctime: listings.iter().map(|it| it.changed).fold(record.ctime, Time::max),
-            atime: record.atime.unwrap_or(leader.mtime),
+            atime: record.atime.unwrap_or(mtime),
             author: leader.author.site,
             is_copy: thing.is_copy(),
             place: leader.place.clone(),
