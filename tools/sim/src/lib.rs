@@ -23,10 +23,9 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use check::{Checked, Promise, Violation};
-use generate::Generator;
 pub use generate::{
-    APPEND_SEEDS, FEEDER_SEEDS, GROUP_SEEDS, HUB_SEEDS, LATER_SEEDS, REVISION_SEEDS, SMALL_FLEET_SEEDS,
-    THEFT_SEEDS,
+    APPEND_SEEDS, FEEDER_SEEDS, GROUP_SEEDS, Generator, HUB_SEEDS, LATER_SEEDS, REVISION_SEEDS,
+    SMALL_FLEET_SEEDS, THEFT_SEEDS,
 };
 use history::History;
 use life::{TIME_LIMIT, live};

@@ -12,12 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use super::Journal;
 use super::edit::{Edit, Inode};
-use super::sketch::{Hold, LastClose};
+use super::sketch::Hold;
 use super::unfinished::{SetAside, unfinished_by};
 use crate::shown::face::Face;
 use crate::storage::{Key, Table, decode_row};
 use crate::view::Thing;
-use crate::{Tree, UNFINISHED_XATTR, View};
+use crate::{Ino, Tree, UNFINISHED_XATTR, View};
 
 /// This begins the rows of `Table::Meta` that list suspended holds, by node and inode.
 const SUSPENDED: &[u8] = b"suspended";
@@ -33,6 +33,8 @@ pub(super) struct Suspended {
     /// A rename of it would have been a save by replacement.
     is_new: bool,
     stand_in: Option<Face>,
+    /// See [`SetAside::closes`].
+    closes: Vec<Face>,
 }
 
 impl Suspended {
@@ -49,6 +51,12 @@ impl View<'_> {
     /// The nodes that fell silent with unfinished files, and have been neither heard nor restarted since.
     pub fn silent_writers(&self) -> BTreeSet<NodeId> {
         self.suspended().map(|it| it.node).collect()
+    }
+
+    /// Whether the `copy` that was made for a silent node is as it was, and other sites have not been sent it.
+    fn is_unused(&self, copy: &Face, node: NodeId) -> bool {
+        self.thing(copy.ino).is_ok_and(|now| now.faces.len() == 1 && now.leader().looks_like(copy))
+            && self.hold_on(copy.ino).is_some_and(|hold| hold.holders == [(node, copy.ino)])
     }
 
     /// The file that was shown as `stand_in`, unless it has been saved or locked since. With another owner or other
@@ -69,9 +77,18 @@ impl View<'_> {
 impl Tree<'_> {
     /// Resumes the holds of a node that was [silent](Self::node_silent).
     pub fn node_back(&mut self, node: NodeId, journal: &mut dyn Journal) {
-        for suspended in self.forget_suspended(Some(node)) {
+        for mut suspended in self.forget_suspended(Some(node)) {
             let mut edit = Edit::new(self, suspended.file.author.uid);
-            edit.resume(suspended);
+            let (unused, used): (Vec<_>, Vec<_>) =
+                suspended.closes.drain(..).partition(|copy| edit.tree.view().is_unused(copy, node));
+            used.iter().for_each(|copy| suspended.hold.forget_close(&copy.body));
+            let is_resumed = edit.resume(suspended);
+            if is_resumed {
+                unused.iter().for_each(|copy| edit.remove_copy(copy.ino));
+            }
+            for copy in used.iter().chain(unused.iter().filter(|_| !is_resumed)) {
+                edit.release(copy.ino, node, false);
+            }
             edit.finish(journal);
         }
     }
@@ -97,25 +114,37 @@ impl Tree<'_> {
 }
 
 impl Edit<'_, '_> {
-    /// Notes how to undo what has just been set aside for `node`, and keeps the copy from other sites.
-    pub fn suspend(&mut self, node: NodeId, mut hold: Hold, SetAside { file, copy, stand_in }: SetAside) {
+    /// Notes how to undo what has just been set aside for `node`, and keeps the copies from other sites.
+    pub fn suspend(
+        &mut self,
+        node: NodeId,
+        mut hold: Hold,
+        SetAside { file, copy, stand_in, closes }: SetAside,
+    ) {
         let shared = hold.shared.take();
-        if let Some(copy) = copy {
-            let mut silent = Hold { shared, ..Hold::new(node, file.ino, true) };
-            silent.writing.is_unasked = true;
-            self.slot(copy).hold = Some(silent);
+        for slot in copy.iter().chain(&closes).copied() {
+            let mut silent = Hold::new(node, self.face(slot).ino, true);
+            (silent.writing.is_unasked, silent.shared) =
+                (true, shared.clone().filter(|_| Some(slot) == copy));
+            self.slot(slot).hold = Some(silent);
         }
-        // What was closed and then overwritten has got copies of its own.
-        if hold.last_close != LastClose::Present {
-            hold.last_close = LastClose::None;
-        }
-        hold.earlier_close = None;
+        let closes = closes.into_iter().map(|slot| self.face(slot).clone()).collect();
         let is_new = self.records.iter().flat_map(|(_, it)| &it.makers).any(|it| it.ino == file.ino);
-        let suspended = Suspended { node, hold, file, is_hidden: copy.is_none(), is_new, stand_in };
+        let suspended = Suspended { node, hold, file, is_hidden: copy.is_none(), is_new, stand_in, closes };
         self.tree.txn.put(Table::Meta, suspended.key(), &suspended);
     }
 
-    fn resume(&mut self, Suspended { node, mut hold, file, is_hidden, is_new, stand_in }: Suspended) {
+    fn remove_copy(&mut self, ino: Ino) {
+        let Ok(copy) = self.tree.view().thing(ino) else { return };
+        let slots = self.slots_to_return(&self.directory_of(&copy), &copy);
+        self.take(&slots);
+    }
+
+    /// Returns whether the file is held as it was before.
+    fn resume(
+        &mut self,
+        Suspended { node, mut hold, file, is_hidden, is_new, stand_in, .. }: Suspended,
+    ) -> bool {
         let view = self.tree.view();
         let copy = view.thing(file.ino).ok();
         let place = match &copy {
@@ -131,12 +160,15 @@ impl Edit<'_, '_> {
         };
         // Somebody has renamed, removed or rewritten the copy, or removed its directory.
         let Some((dir, place)) = place.and_then(|it| Some((view.directory_of(it.parent)?, it))) else {
-            return;
+            return false;
         };
         let replaced = stand_in.and_then(|was| Some((view.still_standing_in(&was)?, was.attrs)));
-        let is_taken = replaced.is_none() && view.thing_named(&dir, &place.name).is_some();
-        if is_taken && copy.is_some() {
-            return;
+        let holder = view.thing_named(&dir, &place.name).filter(|_| replaced.is_none());
+        let is_taken = holder.is_some();
+        // Files that had merged are suspended one by one, and the first resumes them all.
+        let is_resumed = holder.is_some_and(|it| view.hold_on(it.ino()).is_some_and(|it| it.is_by(node)));
+        if is_resumed || is_taken && copy.is_some() {
+            return false;
         }
 
         let Face { ino, body, mtime, attrs, .. } = file;
@@ -169,6 +201,7 @@ impl Edit<'_, '_> {
             }
         }
         self.keep_new(ino, is_new);
+        true
     }
 }
 

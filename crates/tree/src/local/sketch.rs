@@ -221,6 +221,14 @@ impl Hold {
         self.earlier_close.iter().chain(last).map(|closed| &**closed)
     }
 
+    /// Call it when one of those has become a file of its own.
+    pub fn forget_close(&mut self, body: &Body) {
+        self.earlier_close.take_if(|closed| closed.face.body == *body);
+        if matches!(&self.last_close, LastClose::Overwritten(closed) if closed.face.body == *body) {
+            self.last_close = LastClose::None;
+        }
+    }
+
     /// Whether its latest save was a close. If the file is empty, that may have been meant, or only a shell's redirection.
     pub fn was_just_closed(&self) -> bool {
         self.saved && !self.writing.is_unasked

@@ -35,6 +35,8 @@ pub(super) struct SetAside {
     pub copy: Option<SlotRef>,
     /// The last finished version, which has the name again.
     pub stand_in: Option<Face>,
+    /// The copies of what had been closed, and was overwritten since.
+    pub closes: Vec<SlotRef>,
 }
 
 /// A version that was begun and never logged. Its user's next try replaces what is shown in its place, and leaves no copy of that.
@@ -102,10 +104,11 @@ impl Edit<'_, '_> {
 
         let file = self.face(slot).clone();
         let is_taken = whole.is_some() || self.tree.view().is_contested(&file);
-        for closed in hold.overwritten_closes() {
-            self.copy_close(&file, closed, whole.as_ref(), (node, is_taken));
-        }
-        if whole.as_ref().is_some_and(|whole| whole.body == file.body) {
+        let copy_close = |closed| self.copy_close(&file, closed, whole.as_ref(), (node, is_taken));
+        let closes: Vec<_> = hold.overwritten_closes().filter_map(copy_close).collect();
+        // A silent node's return takes those copies back, along with the name.
+        let needs_undoing = !closes.is_empty() && ending == Ending::LeftOpen(node);
+        if whole.as_ref().is_some_and(|whole| whole.body == file.body) && !needs_undoing {
             return None;
         }
         let mut stand_in = whole.map(|whole| self.as_before(slot, whole));
@@ -130,7 +133,7 @@ impl Edit<'_, '_> {
             self.face(copy).pinned_from = file.pinned_from.clone().filter(|_| stand_in.is_none());
             self.mark_as_copy(copy, node, is_taken);
         }
-        Some(SetAside { file, copy, stand_in })
+        Some(SetAside { file, copy, stand_in, closes })
     }
 
     /// `whole` as the version that the slot showed before, if it has the bytes of that.
@@ -153,14 +156,16 @@ impl Edit<'_, '_> {
         closed: &Unseen,
         whole: Option<&Face>,
         (node, is_taken): (NodeId, bool),
-    ) {
+    ) -> Option<SlotRef> {
         let Face { body, mtime, .. } = closed.face.clone();
-        if body.bytes_apart().is_some() && whole.into_iter().chain([file]).all(|it| it.body != body) {
-            let attrs = file.attrs.no_wider_than(&self.tree.view().attrs_of_copy(closed, file.place.parent));
-            let ino = self.tree.header.next_ino();
-            let copy = self.add(file.place.clone(), Inode { ino, body, mtime, attrs, hold: None }, None);
-            self.mark_as_copy(copy, node, is_taken);
+        if body.bytes_apart().is_none() || whole.into_iter().chain([file]).any(|it| it.body == body) {
+            return None;
         }
+        let attrs = file.attrs.no_wider_than(&self.tree.view().attrs_of_copy(closed, file.place.parent));
+        let ino = self.tree.header.next_ino();
+        let copy = self.add(file.place.clone(), Inode { ino, body, mtime, attrs, hold: None }, None);
+        self.mark_as_copy(copy, node, is_taken);
+        Some(copy)
     }
 
     /// Pins the new file in `slot`, so that it never comes to the name that it wants merely because that is free.

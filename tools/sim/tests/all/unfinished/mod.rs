@@ -1,6 +1,8 @@
 //! A program writes a file through the mount's own state machine, while its node pauses or crashes and a colleague works on the file.
 //! Every short sequence of those steps is tried on a real replica.
 
+mod amid_histories;
+
 use std::time::{Duration, Instant};
 
 use hawser_file_state::{Action, Event, FileState, HandleId, LAST_CLOSE_WITHIN, SHARE_AFTER, Write};
@@ -14,7 +16,8 @@ use hawser_tree::{
 use rayon::prelude::*;
 
 const LONGEST: usize = 5;
-const NODE: NodeId = NodeId(1);
+/// No user of a random history works on this one.
+const NODE: NodeId = NodeId(7);
 const HANDLE: HandleId = HandleId(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,7 +67,7 @@ struct Story {
     site: Replica,
     dir: Ino,
     /// The file's real name.
-    name: &'static str,
+    name: String,
     now: Instant,
     machine: FileState,
     /// The file as its handle knows it.
@@ -86,6 +89,28 @@ struct Story {
 }
 
 impl Story {
+    /// The program has opened a file that has `text`.
+    fn on(site: Replica, at: &At, item: Item, text: &str) -> Self {
+        Self {
+            steps: (Start::Opened, Vec::new()),
+            site,
+            dir: at.dir,
+            name: at.name.to_string(),
+            now: Instant::now(),
+            machine: FileState::default(),
+            finished: vec![item.body.clone()],
+            item,
+            text: text.into(),
+            durable: text.into(),
+            is_staged: false,
+            has_emptied: false,
+            is_silent: false,
+            saved: None,
+            is_contested: false,
+            is_private: false,
+        }
+    }
+
     fn begin(start: Start) -> Self {
         let mut site = Replica::new(BYSTANDER);
         let mut call = |call| match site.execute(&Command::Call { uid: 0, call }).unwrap() {
@@ -105,24 +130,9 @@ impl Story {
             if start == Start::Created { None } else { call(create(at(dir.ino, "f"), old.clone(), None)) };
         site.execute(&Command::Seal).unwrap();
         let text = if start == Start::Opened { "old" } else { "" };
-        let mut story = Self {
-            steps: (start, Vec::new()),
-            site,
-            dir: dir.ino,
-            name: "f",
-            now: Instant::now(),
-            machine: FileState::default(),
-            item: item.unwrap_or(dir),
-            text: text.into(),
-            durable: text.into(),
-            is_staged: start != Start::Opened,
-            has_emptied: start != Start::Opened,
-            is_silent: false,
-            finished: vec![old],
-            saved: None,
-            is_contested: false,
-            is_private: false,
-        };
+        let mut story = Self::on(site, &at(dir.ino, "f"), item.unwrap_or(dir), text);
+        (story.steps.0, story.finished) = (start, vec![old]);
+        (story.is_staged, story.has_emptied) = (start != Start::Opened, start != Start::Opened);
         if start == Start::CreatedAgain {
             story.call(Call::Unlink(at(story.dir, "f"), None));
         }
@@ -152,7 +162,7 @@ impl Story {
     }
 
     fn under_name(&self) -> Option<Item> {
-        self.view().lookup(self.dir, &at(self.dir, self.name).name).ok()
+        self.view().lookup(self.dir, &at(self.dir, &self.name).name).ok()
     }
 
     fn check(&self, holds: bool, what: &str) {
@@ -218,8 +228,8 @@ impl Story {
                 (self.text, self.is_staged, self.has_emptied) = (String::new(), true, true);
             }
             Step::Write => {
-                self.tell(Event::Write(HANDLE, Write::At(size..size + 1), size));
-                self.text += &self.steps.1.len().to_string();
+                self.tell(Event::Write(HANDLE, Write::At(size..size + 2), size));
+                self.text += &format!("#{}", self.steps.1.len());
                 self.is_staged = true;
             }
             Step::Close | Step::Sync if has_written => {
@@ -255,7 +265,7 @@ impl Story {
                 self.call(Call::Rename { from, to, mode, basis: None, remover: None, just_closed: false });
                 // A rename is durable, and so then is the file that it names.
                 self.finished.extend((self.durable.is_empty()).then_some(Body::File(content(""))));
-                self.name = "g";
+                self.name = "g".into();
             }
             Step::ColleagueCloses if !self.is_private && !self.is_contested => {
                 let Some(file) = self.under_name() else { return false };
@@ -274,7 +284,6 @@ impl Story {
             }
             _ => return false,
         }
-        self.check_log();
         true
     }
 
@@ -292,7 +301,7 @@ impl Story {
         self.execute(Command::Seal);
         let shown = |story: &Self| {
             let of = |it: Node| (it.path, it.item.ino, it.item.body, it.item.attrs);
-            Vec::from_iter(story.files().into_iter().filter(|it| it.path.ends_with(story.name)).map(of))
+            Vec::from_iter(story.files().into_iter().filter(|it| it.path.ends_with(&story.name)).map(of))
         };
         let (before, logged) = (shown(self), Log::new(&self.site.rows).held());
         // A shared file goes with the bytes that it has, and private bytes that are being overwritten are concealed.
@@ -385,10 +394,13 @@ impl Story {
             self.is_contested || (file.attrs.mode == 0o700) == self.is_private,
             "a change of mode is undone",
         );
-        // A silence gives a close that has been overwritten a copy, since the node may never return.
+        // A close that has been overwritten keeps its copy if other sites have been sent that, or the pause has cost the name.
         let may_remain = |it: &Node| match &it.item.body {
             body if *body == Body::File(content("theirs")) => self.is_contested,
-            _ => self.steps.1.contains(&Step::Silence) && self.steps.1.contains(&Step::Close),
+            _ => {
+                (self.steps.1.contains(&Step::ShareSilent) || self.is_contested)
+                    && self.steps.1.contains(&Step::Close)
+            }
         };
         self.check(
             files.iter().filter(|it| it.item.ino != file.ino).all(may_remain),
@@ -402,6 +414,7 @@ impl Story {
 
     /// Returns how many sequences it has tried.
     fn explore(&self) -> usize {
+        self.check_log();
         self.clone().check_crash();
         self.clone().check_end();
         let after = |step: &Step| {
