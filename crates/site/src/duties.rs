@@ -6,11 +6,12 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use hawser_model::{FleetChange, NodeId};
 use hawser_replica::Command;
-use hawser_sitelog::{Handling, Role};
+use hawser_sitelog::Handling;
 use hawser_tree::{Call, DraftInfo};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::leases::tenants;
 use crate::order::{self, Life, Order, Row};
@@ -166,18 +167,21 @@ impl Site {
         }
     }
 
-    /// Shares the files of all silent nodes, once those that are down have been given up too. Returns whether there were any.
+    /// Shares the files of all silent nodes, once each node that holds any has answered or been given up. Returns whether there were any.
     pub async fn share_files_of_absent_nodes(&self) -> bool {
         let is_awaited = |node: NodeId| {
             let view = self.view();
             !view.tree().held_by(node).is_empty() && !view.tree().silent_writers().contains(&node)
         };
-        for _ in 0..2 * MISSED_ROLL_CALLS {
-            if !self.nodes().iter().any(|it| it.role == Role::Down && is_awaited(it.member.id)) {
-                break;
+        let is_heard_or_given_up = |node| async move {
+            while is_awaited(node) && self.answers_in_time(node, self.view().position()).await == Some(false)
+            {
+                sleep(ROLL_CALL).await;
             }
-            sleep(ROLL_CALL).await;
-        }
+        };
+        let others = self.nodes().into_iter().map(|it| it.member.id).filter(|id| *id != self.node());
+        // One that only this node cannot reach is never given up.
+        _ = timeout(2 * MISSED_ROLL_CALLS * ROLL_CALL, join_all(others.map(is_heard_or_given_up))).await;
         let (silent, mut has_shared) = (self.fresh().await.tree().silent_writers(), false);
         for node in silent {
             has_shared |= !self.view().tree().held_by(node).is_empty();

@@ -181,7 +181,7 @@ impl Site {
     }
 
     /// `None` if it is no longer a member.
-    async fn answers_in_time(&self, node: NodeId, position: Position) -> Option<bool> {
+    pub(crate) async fn answers_in_time(&self, node: NodeId, position: Position) -> Option<bool> {
         let node = self.nodes().iter().find(|it| it.member.id == node).map(address_of)?;
         let question = codec::encode(&Question::Bystander(position)).into();
         Some(timeout(LEASE - MARGIN, self.ask(&node, Service::Lease, question)).await == Ok(Some(())))

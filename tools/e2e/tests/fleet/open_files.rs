@@ -1,7 +1,7 @@
 //! Files that stay open, and are never synced.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_e2e::{
     Lab, PATIENCE, Program, Site, Topology, converge, eventually, fleet, listing, noise, privileged, sh,
@@ -64,8 +64,6 @@ fn writes_become_durable_by_themselves_and_only_a_log_goes_to_other_sites() {
     );
 
     lab.kill("vessel-1").unwrap();
-    // The halves are no saves, so only a wait that comes after this fetches them.
-    eventually("the node to be given up", || lab.conflicts("vessel-2").is_ok_and(|it| !it.is_empty()));
     assert_nothing_is_lost(&lab, "halfhalfe\nhalf");
 }
 
@@ -112,12 +110,42 @@ fn a_stop_saves_mapped_pages_and_syncfs_saves_the_rest() {
 const REDIRECT: &str =
     "first = os.open('plan', os.O_WRONLY | os.O_TRUNC); output = os.dup(first); os.close(first)";
 
-/// Within a second of an empty close, the node cannot know that it was not the last. Its death then leaves one empty copy.
-fn assert_whole_with_no_other_bytes(lab: &Lab, text: &str) {
+/// For so long a node cannot know that a close was not the last.
+pub const LAST_CLOSE_WITHIN: Duration = Duration::from_secs(1);
+
+/// What a node's end leaves of a file that was emptied and closed, and is still open.
+#[derive(Clone, Copy, PartialEq)]
+enum Leaves {
+    EmptyCopy,
+    Nothing,
+    /// The machine has been so slow that the node may have learnt that the close was not the last.
+    Either,
+}
+
+/// Runs `code`, which empties the plan and closes a descriptor, and then `end`s the node: at once, or once it `knows_better`.
+fn empty_plan(lab: &Lab, program: &mut Program, code: &str, knows_better: bool, end: impl Fn()) -> Leaves {
+    let began = Instant::now();
+    program.run(code);
+    if knows_better {
+        // It waits for a close for as long as that may have been a save.
+        lab.wait("shore", &[], PATIENCE).unwrap();
+    }
+    end();
+    match began.elapsed() < LAST_CLOSE_WITHIN {
+        _ if knows_better => Leaves::Nothing,
+        true => Leaves::EmptyCopy,
+        false => Leaves::Either,
+    }
+}
+
+#[track_caller]
+fn assert_plan(lab: &Lab, text: &str, leaves: Leaves) {
     assert_eq!(sh(lab.mount("shore"), "cat plan"), text);
     let mut others = listing(lab.mount("shore"));
     others.retain(|file| !file.starts_with("plan = "));
-    assert!(others.is_empty() || others == ["plan (conflict from vessel) = "], "{others:?}");
+    let has_copy = leaves == Leaves::EmptyCopy || leaves == Leaves::Either && !others.is_empty();
+    assert_eq!(others, Vec::from_iter(has_copy.then_some("plan (conflict from vessel) = ")));
+    assert_eq!(lab.conflicts("shore").unwrap().len(), others.len());
 }
 
 fn fleet_with_a_plan() -> (Lab, Program) {
@@ -128,18 +156,24 @@ fn fleet_with_a_plan() -> (Lab, Program) {
     (lab, program)
 }
 
+fn crash_after(code: &str) {
+    for knows_better in [false, true] {
+        let (lab, mut program) = fleet_with_a_plan();
+        program.run("import subprocess");
+        let leaves = empty_plan(&lab, &mut program, code, knows_better, || lab.kill("vessel").unwrap());
+        drop(program);
+        lab.start("vessel").unwrap();
+        converge(&lab);
+        assert_plan(&lab, "whole\n", leaves);
+    }
+}
+
 #[test]
 fn a_crash_does_not_publish_a_file_that_a_shell_has_emptied_for_a_command() {
     if !privileged() {
         return;
     }
-    let (lab, mut program) = fleet_with_a_plan();
-    program.run(REDIRECT);
-    lab.kill("vessel").unwrap();
-    drop(program);
-    lab.start("vessel").unwrap();
-    converge(&lab);
-    assert_whole_with_no_other_bytes(&lab, "whole\n");
+    crash_after(REDIRECT);
 }
 
 #[test]
@@ -147,14 +181,9 @@ fn nor_one_that_a_program_has_emptied_and_left_to_its_child() {
     if !privileged() {
         return;
     }
-    let (lab, mut program) = fleet_with_a_plan();
-    program.run("import subprocess; output = open('plan', 'w')");
-    program.run("child = subprocess.Popen(['cat'], stdin=subprocess.PIPE, stdout=output); output.close()");
-    lab.kill("vessel").unwrap();
-    drop(program);
-    lab.start("vessel").unwrap();
-    converge(&lab);
-    assert_whole_with_no_other_bytes(&lab, "whole\n");
+    crash_after(
+        "output = open('plan', 'w'); child = subprocess.Popen(['cat'], stdin=subprocess.PIPE, stdout=output); output.close()",
+    );
 }
 
 #[test]
@@ -162,18 +191,19 @@ fn a_backup_of_a_file_that_a_shell_has_emptied_for_a_command_leaves_the_name_to_
     if !privileged() {
         return;
     }
-    let (lab, mut program) = fleet_with_a_plan();
-    program.run(REDIRECT);
-    lab.pause("vessel").unwrap();
-    lab.snapshot_disk("vessel", "busy").unwrap();
-    lab.resume("vessel").unwrap();
-    program.run("os.write(output, b'newer'); os.close(output)");
-    drop(program);
-    converge(&lab);
-    lab.roll_back("vessel", "busy").unwrap();
-    lab.start("vessel").unwrap();
-    converge(&lab);
-    assert_whole_with_no_other_bytes(&lab, "newer");
+    for knows_better in [false, true] {
+        let (lab, mut program) = fleet_with_a_plan();
+        let leaves = empty_plan(&lab, &mut program, REDIRECT, knows_better, || lab.pause("vessel").unwrap());
+        lab.snapshot_disk("vessel", "busy").unwrap();
+        lab.resume("vessel").unwrap();
+        program.run("os.write(output, b'newer'); os.close(output)");
+        drop(program);
+        converge(&lab);
+        lab.roll_back("vessel", "busy").unwrap();
+        lab.start("vessel").unwrap();
+        converge(&lab);
+        assert_plan(&lab, "newer", leaves);
+    }
 }
 
 #[test]
@@ -196,6 +226,21 @@ fn a_file_that_was_emptied_and_closed_is_empty_after_a_crash_or_has_an_empty_cop
     let mut found = listing(lab.mount("shore"));
     found.sort_by_key(String::len);
     assert!(found == ["plan = "] || found == ["plan = whole", "plan (conflict from vessel) = "], "{found:?}");
+}
+
+#[test]
+fn once_it_has_been_released_it_stays_empty() {
+    if !privileged() {
+        return;
+    }
+    let (lab, mut program) = fleet_with_a_plan();
+    program.run("os.close(os.open('plan', os.O_WRONLY | os.O_TRUNC))");
+    eventually("the release", || status(&lab, "vessel", "plan")["unfinished"] == false);
+    lab.kill("vessel").unwrap();
+    drop(program);
+    lab.start("vessel").unwrap();
+    converge(&lab);
+    assert_plan(&lab, "", Leaves::Nothing);
 }
 
 #[test]

@@ -3,8 +3,11 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use hawser_e2e::{Lab, PATIENCE, Site, Topology, converge, fleet, fleet_of, noise, privileged, sh};
+
+use crate::open_files::LAST_CLOSE_WITHIN;
 
 /// A site that has machines, but has not joined yet.
 fn future(name: &str, machines: usize) -> Site {
@@ -35,6 +38,7 @@ fn a_seeded_site_is_sent_only_what_is_new_and_is_a_site_like_any_other() {
     converge(&lab);
 
     // The seed is made while saves are drafts, and a lock is held.
+    let began = Instant::now();
     let mut open = [File::create(shore.join("new")), File::options().append(true).open(shore.join("log"))];
     for file in open.iter_mut().flatten() {
         file.write_all(b"unfinished\n").unwrap();
@@ -42,6 +46,7 @@ fn a_seeded_site_is_sent_only_what_is_new_and_is_a_site_like_any_other() {
         drop(file.try_clone().unwrap());
     }
     lab.kill("shore").unwrap();
+    let may_have_outlived_close = began.elapsed() >= LAST_CLOSE_WITHIN;
     drop(open);
     let seed = make_seed(&lab, "shore").unwrap();
     assert_eq!(sh(&seed, "ls"), "content\nformat\nmanifest\nrows\n");
@@ -57,6 +62,11 @@ fn a_seeded_site_is_sent_only_what_is_new_and_is_a_site_like_any_other() {
     assert_eq!(lab.path_status("skarv", "plan").unwrap().state, "tentative");
     lab.heal_all().unwrap();
     converge(&lab);
+    let new = sh(&skarv, "echo new*");
+    assert!(
+        new == "new\n" || may_have_outlived_close && new.starts_with("new (unfinished from shore "),
+        "{new}"
+    );
     assert_eq!(
         sh(&skarv, "cat new* log later; cat plan* | sort"),
         "unfinished\n1\nunfinished\nlater\nshore\nskarv\n"
