@@ -6,7 +6,9 @@ use super::evidence::{Evidence, Saved};
 use super::outages::ever;
 use super::{Promise, Verdict};
 use crate::history::{Call, Fault, FaultKind, Micros, Op, Outcome, Pattern, SECOND, Seen};
-use crate::layout::{Area, SHARED_DOCUMENTS, is_conflict_copy, is_note, shared_document};
+use crate::layout::{
+    Area, SHARED_DOCUMENTS, is_conflict_copy, is_marked_unfinished, is_note, shared_document,
+};
 
 /// By how much one node may lead another in showing a change that has not returned at their site.
 pub const NODE_LAG: Micros = 300_000;
@@ -151,7 +153,10 @@ fn explains(evidence: &Evidence, saved: Saved, look: Look) -> bool {
             && look.call.op != Op::Survey
             && evidence.restored_backups(look.call).any(caught_it)
     };
-    let is_partial = saved.cut_short() || evidence.was_stopped(saved);
+    // Its own site shows the half under the real name until it has given the node up.
+    let may_show_half = is_marked_unfinished(look.path)
+        || saved.call.site() == look.call.site() && look.call.op != Op::Survey;
+    let is_partial = saved.cut_short() || evidence.was_stopped(saved) && may_show_half;
     let set_aside = saved.is_unfinished() && is_conflict_copy(look.path);
     // A site may hear of its retirement between making a file and saving it.
     let was_barred = save.pattern == Pattern::Create

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use super::evidence::{Evidence, LOST_RACE, Survey};
+use super::evidence::{Evidence, LOST_RACE, Saved, Survey};
 use super::{Promise, Verdict};
 use crate::history::{Call, Conflict, NEVER, Op, Outcome, Seen, Version};
 use crate::layout::{
@@ -56,14 +56,16 @@ fn check_names(evidence: &Evidence, verdict: &mut Verdict) {
     }
 }
 
-/// The rewrites of a document that had been cut off by the time of a look. Each may leave a copy.
-fn unfinished(evidence: &Evidence, path: &str, look: &Call) -> Vec<Version> {
+/// The saves of a document that had been cut off by the time of a look. Each rewrite may leave a conflict copy, and
+/// each new file one that `is_marked` as unfinished.
+fn unfinished(evidence: &Evidence, path: &str, is_marked: bool, look: &Call) -> Vec<Version> {
+    let is_cause = |saved: &Saved| if is_marked { saved.left_new_file() } else { saved.is_unfinished() };
     let saves = evidence.saves_of(path).iter();
-    let unfinished = saves.filter(|saved| saved.is_unfinished() && saved.call.start < look.end);
+    let unfinished = saves.filter(|saved| is_cause(saved) && saved.call.start < look.end);
     unfinished.map(|saved| saved.save.version).collect()
 }
 
-/// Where only one site writes, each conflict copy among `files` needs a cause of its own. A survey also
+/// Where only one site writes, each copy among `files` needs a cause of its own. A survey also
 /// says what the copy holds, which must be what that cause would leave.
 fn check_copies<'a>(
     evidence: &Evidence,
@@ -72,15 +74,18 @@ fn check_copies<'a>(
     verdict: &mut Verdict,
 ) {
     let mut copies = Vec::from_iter(files.filter(|(path, _)| {
-        matches!(Area::of(path), Area::Own(_) | Area::Archive) && is_conflict_copy(path)
+        matches!(Area::of(path), Area::Own(_) | Area::Archive)
+            && (is_conflict_copy(path) || is_marked_unfinished(path))
     }));
     // Those that name their version choose first.
     copies.sort_by_key(|(_, seen)| version_in(*seen).is_none());
     let mut causes = BTreeMap::new();
     for (path, seen) in copies {
-        let (rewrites, doubled) = causes
-            .entry((file_key(path), Path::new(path).extension()))
-            .or_insert_with(|| (unfinished(evidence, path, look), evidence.doubled_changes(path, look)));
+        let is_marked = !is_conflict_copy(path);
+        let (rewrites, doubled) =
+            causes.entry((file_key(path), Path::new(path).extension(), is_marked)).or_insert_with(|| {
+                (unfinished(evidence, path, is_marked, look), evidence.doubled_changes(path, look))
+            });
         let may_hold = |version| version_in(seen).is_none_or(|held| held == version);
         let explains = |change: &&Call| match &change.op {
             // Under a backup's name is the version that the save replaced.
@@ -92,7 +97,7 @@ fn check_copies<'a>(
         };
         if let Some(rewrite) = rewrites.iter().position(|version| may_hold(*version)) {
             rewrites.swap_remove(rewrite);
-        } else if doubled.iter().any(explains) {
+        } else if !is_marked && doubled.iter().any(explains) {
             doubled.clear();
         } else {
             verdict.accuse(
@@ -185,11 +190,10 @@ fn check_records(evidence: &Evidence, verdict: &mut Verdict) {
             .filter(|it| file_key(&inside(it)) == file_key(path) && is_marked(it) == are_marked)
             .count()
     };
-    let left_new = |path: &str| evidence.saves_of(path).iter().filter(|saved| saved.left_new_file()).count();
     let needless = |path: &str| {
         matches!(Area::of(path), Area::Own(_) | Area::Archive)
-            && (records_of(path, false) > unfinished(evidence, path, call).len() + doubled(path)
-                || records_of(path, true) > left_new(path))
+            && (records_of(path, false) > unfinished(evidence, path, false, call).len() + doubled(path)
+                || records_of(path, true) > unfinished(evidence, path, true, call).len())
     };
     if let Some(record) = records.iter().find(|record| needless(&inside(record))) {
         verdict.accuse(

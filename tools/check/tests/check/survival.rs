@@ -219,13 +219,43 @@ fn aborted_write() -> Outcome {
 }
 
 #[test]
-fn only_a_clean_stop_leaves_half_a_new_file() {
-    only_if_guilty(WholeVersions, |story, guilty| {
-        story.save(1.0, "ship-1", FILE, 1, None, Create).outcome = aborted_write();
-        story.fault(if guilty { FaultKind::Kill } else { FaultKind::Stop }, &["ship-1"], 1.05, 2.0);
-        story
-            .tree
-            .insert(FILE.into(), Entry { seen: Some(Seen::Torn(Some(Version(1)))), ..Entry::default() });
+fn only_a_clean_stop_leaves_half_a_new_file_and_only_under_a_marked_name() {
+    let marked = FILE.replace(".txt", " (unfinished from ship 2027-01-04 k3f9).txt");
+    for (fault, path) in [(FaultKind::Kill, &marked[..]), (FaultKind::Stop, FILE)] {
+        only_if_guilty(WholeVersions, |story, guilty| {
+            let (fault, path) = if guilty { (fault, path) } else { (FaultKind::Stop, &marked[..]) };
+            story.save(1.0, "ship-1", FILE, 1, None, Create).outcome = aborted_write();
+            story.fault(fault, &["ship-1"], 1.05, 2.0);
+            story
+                .tree
+                .insert(path.into(), Entry { seen: Some(Seen::Torn(Some(Version(1)))), ..Entry::default() });
+        });
+    }
+}
+
+#[test]
+fn a_new_file_that_was_cut_off_explains_one_marked_file_and_one_record() {
+    let marked = |tag| format!("own/ship/1-0/temporary (unfinished from ship 2027-01-04 {tag})");
+    let cut_off = |story: &mut Story, pattern| {
+        story.save_own_twice(pattern).outcome = aborted_write();
+        story.ends_with(OWN, 1);
+    };
+    for (pattern, version) in [(Replace, 1), (Truncate, 2)] {
+        only_if_guilty(NoNeedlessConflict, |story, guilty| {
+            cut_off(story, if guilty { pattern } else { Replace });
+            story.ends_with(&marked("k3f9"), if guilty { version } else { 2 });
+        });
+    }
+    only_if_guilty(NoNeedlessConflict, |story, guilty| {
+        cut_off(story, Replace);
+        let record = |tag| Conflict {
+            kind: "create-create".into(),
+            path: format!("check/{OWN}"),
+            copy_path: Some(marked(tag)),
+            site: "ship".into(),
+        };
+        let records = ["k3f9", "m2x7"][..1 + usize::from(guilty)].iter().copied().map(record).collect();
+        story.call(901.0, "ship-1", Op::Conflicts, Outcome::Conflicts(records));
     });
 }
 
