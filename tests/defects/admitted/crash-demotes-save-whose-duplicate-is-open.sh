@@ -52,8 +52,8 @@ must lab start skarv-1
 settle
 
 for name in $wholes recent; do
-    [ "$(cat "$B/$name")" = first ] && grep -qx second "$B/$name (conflict"* ||
-        shows "the save is in no copy beside the last finished version: $(cd "$B" && grep . "$name"* | xargs -d '\n')"
+    found=$(with_copies bergen-1 "$name")
+    [ "$found" = "first | second" ] || shows "the save is not the one copy beside the last finished version: $name has $found"
 done
 for name in $halves; do [ "$(cat "$B/$name")" = first ] || shows "half a rewrite has taken the name $name"; done
 holds

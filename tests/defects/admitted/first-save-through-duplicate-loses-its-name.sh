@@ -20,7 +20,7 @@ kill -9 "${STARTED[@]}"
 must lab start bergen
 has_ended() { ls "$B"/*conflict*; }
 must within 60 has_ended
-name=first; control && name=second
-[ "$(cat "$B/result")" = $name ] || shows "the name has: $(cat "$B/result")"
-control || grep -qx second "$B"/*conflict* || shows "what was closed is in no file"
+due="first | second | thcond"; control && due="second | thcond"
+found=$(with_copies bergen-1 result)
+[ "$found" = "$due" ] || shows "the file and its copies have: $found"
 holds

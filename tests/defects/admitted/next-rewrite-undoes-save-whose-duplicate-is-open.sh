@@ -25,7 +25,7 @@ must lab start bergen
 must within 60 test -s "$B/here"
 settle
 for name in here there; do
-    [ "$(cat "$B/$name")" = first ] && grep -qx second "$B/$name (conflict"* || lost+=" $name"
+    [ "$(with_copies bergen-1 $name)" = "first | half | second" ] || lost+=" $name"
 done
 [ -z "${lost:-}" ] || shows "the confirmed save is in no copy beside the last finished version:$lost ($(cd "$B" && grep . -- * | xargs))"
 holds

@@ -31,6 +31,7 @@ must within 60 test -s "$B/half"
 settle
 all=$(cd "$B" && grep . -- * | xargs -d '\n')
 for name in emptied half locked; do
+    echo "$name: $(with_copies bergen-1 $name)"
     [ "$(cat "$B/$name")" = first ] || shows "a version that was not finished has the name: $all"
     grep -qx third "$B/$name (conflict"* || shows "the last confirmed save is in no copy: $all"
 done
