@@ -162,6 +162,8 @@ impl Entry {
             | Action::PutBack { .. }
             | Action::Respell { .. }
             | Action::RenamedFrom(_)
+            | Action::Unread
+            | Action::Reviewed
             | Action::NoteLoss { .. }
             | Action::Stored
             | Action::Dropped

@@ -305,7 +305,8 @@ impl Intake<'_, '_> {
             | Action::Keep
             | Action::Reinstate
             | Action::PutBack { .. }
-            | Action::Respell { .. } => {
+            | Action::Respell { .. }
+            | Action::Unread => {
                 return check(op.seen, earlier(Some(false)));
             }
             Action::NoteLoss { .. } => return check(op.seen, earlier(Some(true))),
