@@ -32,6 +32,11 @@ Suspension, sharing and the copy of writes under a lost lock need level 5. Below
 
 So the rows do change, and what is kept of the plan is what can be observed: silence logs nothing, the stand-in is found by its inode number wherever it has moved, and the return is one atomic step that no code in the mount knows of.
 
+A second developer looked again, and did not build it either. The way would be for `Record::faces` to give two faces for a silent node's slot, and for any call but a rename or a change of attributes to set the file aside first.
+But `Edit::slot_of` and all that seals or resolves expect a slot behind each face, and panic on every node if there is none. That needs more seeds than there was time for.
+The claim that nothing can be observed was tested instead, on the files of random histories. It failed in 51 seeds of 150: the copy of an overwritten close stayed, and went to other sites, and merged files left an empty copy. Both are now undone too.
+Two differences remain. What another site has done behind the draft comes through at the silence, and not at the release. And a `hawser wait` during the silence sends the copies.
+
 **No offsets at all.** The plan let a handle hold from its first write until it syncs, whatever it wrote. Then a program that has changed one record, and sits idle, holds back another's synced record, and a crash takes that from the name.
 That breaks P8 (`synced-record-is-taken-back`). Letting any sync finish all breaks P10 (`patcher-publishes-half-a-rewrite`). So one fact about offsets stays: whether an open began at byte 0 and went on from there.
 
@@ -47,8 +52,9 @@ Only the closes in an open's first second of closing count. The price is that a 
 - That a close which may be the last lets another node's save begin afresh. Two nodes' restatements then made a half public. The holds now merge, and the overwritten close is kept for a copy.
 - That emptying an empty file changes nothing. `echo >/dev/stderr` then finished its job's output.
 - That a paused node's emptied file could get its copy at once. Any pause during `command > file` would have shown one. It comes only if the node does not return.
-- That a `wait` need only look for silent nodes when it begins. It now looks again at its end, and waits for a node that is down to be given up.
-  One that comes before a killed node counts as down still returns without that node's halves, which are no saves.
+- That a `wait` need only look for silent nodes when it begins. It now looks again at its end.
+  Nor is it enough to wait for the nodes that count as down: one that has just been killed does not. Each node that holds a file must answer, or be given up.
+- That an open file which has merged with another site's can hand back that one's time when they part. A call then changes another file. They now show the finished one's time from the start.
 - That a refused close leaves staged writes for the next open to wait out. After a shell's redirection the site has the empty file and nothing is staged, so `cat` could be quicker than the release.
 - That an open file which is renamed over another may fall back to what it had synced. That was a header, and took a whole drawing's place (`other-nodes-rename-leaves-writes-behind`).
 
@@ -67,29 +73,21 @@ So does one that empties a file and closes it, whether or not a job has inherite
 | A pause lost commits that had no journal | They become a copy | `pause-drops-commits-that-have-no-journal` |
 | K26, K146: half a file under its name elsewhere | The marked name | `paused-duplicate-publishes-half-a-rewrite`, `stop-calls-half-a-file-finished`, `a_slow_new_file_travels_under_a_marked_name_and_a_rewrite_never` |
 | K30: an empty close took the name | It finishes nothing | `crash-after-empty-close-gives-it-the-name` |
+| `resolve` logged the time of an open file that had merged | Merged files share a finished one's time | `simulated-resolve-publishes-file-before-its-release` |
 | A stop undid the removal of an attribute | The old version loses it too | `stop-in-rewrite-undoes-removal-of-attribute` |
 
 ## Checks
 
 - `cargo test -p hawser-file-state`: every sequence of six calls by two handles, with pauses, against a list of writes, and a crash after each call.
 - `cargo test -p hawser-sim unfinished`: the machine on a real replica, for every sequence of five steps with silences and a colleague, and then a crash or an end.
+  It also runs on the files that 100 random histories have made, on a copy of the rows, with a pause and a crash after each step.
 
 ## What is left
 
-First, these checks:
-
-- **Never run:** the checker, with its allowance for marked names; `hawser-formats`; the fleet tests from `full_disk::` on, except those of locks, open files, Samba, save patterns, seeds and SQLite; the stories' controls.
-- **Not run since the merge with 0.3.0's renames and attributes:** the stories, the simulator, the crates' own tests and clippy.
-- `open_files::writes_become_durable_by_themselves_…` timed out, since its wait came before the killed node was down. A second wait by hand let it pass. Its new line has not been compiled.
-- Three tests in `databases::` failed once, at a load of nearly 200: `programs_on_two_nodes_take_turns_…` with `locking protocol`, and the two of readers at both sites, whose messages were lost.
-  That on sites of one node has passed since, in 176 s. The others have not been run to their end again.
-- No story has a `wait` during which a node that has closed a file is given up, or forces an open between a refused close and its release.
-
-Then:
-
-- `simulated-resolve-publishes-file-before-its-release` still shows. Its header has the cause, and the remedy that failed.
-- The audit's judge knows nothing of marked names, and the audit has not run on this.
-- The simulator's random histories still make no unfinished rewrite.
+- Silence still changes rows, as said above.
+- The simulator's own users make no unfinished rewrite, so no other site ever receives one there.
+- No story forces an open between a refused close and its release.
+- `make audit` has not run on this.
 - `fs` is still one object. `crates/fs/layers` gives the order that its modules should have, and lists the uses that point upward; `scripts/lint-layers` lets that list only shrink.
   Most come from `open`, whose calls run hooks of locks, SQLite and Samba. Next: move `opening.rs`, `writing.rs`, `closing.rs` and `appends.rs` into a layer above those, and put the callbacks of `Shared` behind traits.
 - Refused writes, mappings and databases are in no exhaustive test.

@@ -658,26 +658,39 @@ Where a copy has become a lasting record, the verdict demands that the record is
 
 ## With the state machine for open files
 
-Each **awaits a verdict**. Most demanded that the node guess which close was the last, which [it no longer does](finishing.md). Those marked *weaker* demand less than they did.
+Most demanded that the node guess which close was the last, which [it no longer does](finishing.md). The verdicts are by a developer who wrote neither the machine nor these changes.
 
-| Test | Demanded | Demands now |
-|---|---|---|
-| `crash-demotes-save-whose-duplicate-is-open`, `first-save-through-duplicate-loses-its-name`, `next-rewrite-undoes-save-whose-duplicate-is-open`, `rewrite-through-duplicate-undoes-its-saves`, `overwrite-through-duplicate-by-other-ways` | What was closed through a duplicate keeps the name after a crash | *Weaker.* The last finished version has the name, and what was closed is whole in a copy |
-| `open-file-withholds-its-save`, `idle-emptier-holds-back-anothers-save` | The closed bytes reach the other site under the real name | *Weaker.* `hawser wait` brings them under a marked name, and the release under the real one |
-| `log-opened-otherwise-stays-at-its-site` | A log that was emptied at its open travels as it grows | *Weaker.* It stays until it is finished. The one that got `O_APPEND` by `fcntl` must travel |
-| `half-copied-file-passes-for-whole`, `stop-calls-half-a-file-finished`, `samba-client-that-leaves-finishes-nothing`, `open_files::assert_nothing_is_lost`, and in `fs` the tests of a slow new file and of files that only grew | `status` calls the half unfinished | The half is under the marked name, and not under the real one |
-| `restored-half-passes-for-whole` | The half keeps the name after a crash, and there are two versions | It first keeps the copy with `resolve`, which makes a third version. The verdict is the same |
-| `fs`: an open file is renamed over another, and its node goes | The half has the name, and is called unfinished | The old file has the name, and the half is a copy |
-| `fs`: a node comes back from silence | The test sends `NodeGone` | It sends `NodeSilent` and `NodeBack`, as the site now does. The verdicts are the same |
-| `open_files::`, three tests of a shell's redirection | The old file, and no copy | *Weaker.* The old file, and at most one copy, which is empty. Which happens depends on whether a second has passed |
-| `open_files::a_file_that_was_emptied_and_closed_…` | The file is empty after a crash | *Weaker.* Or, if the release had not come, it is the old one beside an empty copy |
-| `open_files::writes_become_durable_by_themselves_…` | A dead node's halves reach the other site as soon as it is given up | *Weaker.* They reach it by a `hawser wait` after that |
-| `seeds::`, a seed with an unfinished file | The file is read as `new` | As `new*`, since its name is marked |
-| The checker's needless copies | No record for a new file of a single writer | *Weaker.* One under a marked name for each new file whose node ended while writing it |
+| Test | Demanded | Demands now | Verdict |
+|---|---|---|---|
+| `open-file-withholds-its-save`, `idle-emptier-holds-back-anothers-save` | The closed bytes reach the other site under the real name | `hawser wait` brings them under a marked name, and the release under the real one | Accepted. The study names both, and each demands one outcome |
+| `log-opened-otherwise-stays-at-its-site` | A log that was emptied at its open travels as it grows | It stays until it is finished. The one that got `O_APPEND` by `fcntl` must travel | Accepted. It was a known failure, and the study says to keep the behaviour |
+| `half-copied-file-passes-for-whole`, `stop-calls-half-a-file-finished`, `samba-client-that-leaves-finishes-nothing`, `open_files::assert_nothing_is_lost`, and in `fs` the tests of a slow new file and of files that only grew | `status` calls the half unfinished | The half is under the marked name, and not under the real one | Stricter |
+| `fs`: an open file is renamed over another, and its node goes | The half has the name, and is called unfinished | The old file has the name, and the half is a copy | Accepted: a listed copy for a wrong answer |
+| `fs`: a node comes back from silence | The test sends `NodeGone` | It sends `NodeSilent` and `NodeBack`, as the site now does | As strict. The test of half a new file still goes on after `NodeGone`, as a node does below level 5 |
+| `first-save-through-duplicate-loses-its-name`, `next-rewrite-undoes-save-whose-duplicate-is-open`, `rewrite-through-duplicate-undoes-its-saves`, `crash-demotes-save-whose-duplicate-is-open`, `overwrite-through-duplicate-by-other-ways` | What was closed through a duplicate keeps the name after a crash | The last finished version has the name, and what was closed is in a copy | The trade is allowed: the study names three, and the others make the same calls. But any number of copies passed, listed or not. Replaced below |
+| `restored-half-passes-for-whole` | The half keeps the name after a crash | It first keeps the copy with `resolve` | It could not be tried, and did not know which versions it restored. Replaced below |
+| `open_files::`, three tests of a shell's redirection, and `a_file_that_was_emptied_and_closed_…` | One outcome each | Either of two | Weaker. Replaced below |
+| `open_files::writes_become_durable_by_themselves_…` | A `wait` just after a node's death brings its halves | Only a later one does | Weaker. The test is restored, and the product mended |
+| `seeds::`, a seed with an unfinished file | The file is read as `new` | As `new*` | Weaker. Replaced below |
+| The checker's needless copies | No record for a new file of a single writer | One under a marked name for each new file whose node ended while writing it | The trade is allowed. But nothing judged the marked files themselves. Replaced below |
+
+Each of these **awaits a verdict**:
+
+| Test | Demands now |
+|---|---|
+| The five scripts of duplicates | Exactly which copies there are (in `…-by-other-ways`, of the one file whose verdict changed), and that `hawser conflicts` lists each. Two wait, after their old sleep, until the site knows that the file is still open |
+| `restored-half-passes-for-whole` | It lists the conflicts before it resolves one, and checks that the two versions are the half and the whole |
+| The three tests of a shell's redirection | Each is played twice. At its old pace it must leave one listed, empty copy, if the node has ended within the second. Once the node has learnt better it must leave none, as before |
+| `a_file_that_was_emptied_and_closed_…` | Its signal races the kernel's release, so it keeps both outcomes. The first of those three demands the one, and the new `once_it_has_been_released_it_stays_empty` the other |
+| `seeds::`, a seed with an unfinished file | The name `new`, if the node was killed within the second. Otherwise that or the marked name |
+| The checker | Each marked file, in any listing, needs a cut-off save of its own, and must hold that save's bytes. Half a new file under its real name, which a clean stop used to excuse, is now a breach at other sites and in the end |
+| `stop-loses-commits-that-wait-for-room` | The lines of the file that was open at the stop are under its marked name, and not under the real one |
+| The simulator's short stories of an unfinished file | A pause leaves no copy of an overwritten close, unless that was shared or a colleague has saved |
 
 ## Inode numbers at a rebuilt site
 
 | Test | Change | Verdict |
+|---|---|---|
 | `rebuilt-site-forgets-stale-editor` | Only the setup. It used up inode numbers with empty files that never reached the log, which such files now do, so it could not be tried. It now uses another site's folders. It still demands that the directory's number has changed | As strict, by an independent reading |
 
 The same reader judged the new control of `retiring-drops-version-of-absent-author` an allowed trade. It no longer covers a third site that is switched off and intact.

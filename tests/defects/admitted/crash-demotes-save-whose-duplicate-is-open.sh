@@ -46,6 +46,7 @@ for name in $wholes; do ! within 15 grep -q second "$B/$name" || shows "$name ha
 must does solver "f = rewrite('recent', b'second'); os.dup(f); os.close(f)"
 # Long enough for the node to learn that the file is still open.
 sleep 5
+must within 60 is_known_unfinished skarv-1 "$S/recent"
 must lab kill skarv-1
 kill -9 "${STARTED[@]}"
 must lab start skarv-1

@@ -37,7 +37,8 @@ all=$(cd "$B" && grep . -- * | xargs -d '\n')
 for name in again once patched children private new; do
     grep -qx closed "$B/$name"* || shows "the last confirmed save of $name is in no file: $all"
 done
-[ "$(cat "$B/again")" = first ] || shows "a version that was not finished has the name: $all"
+found=$(with_copies bergen-1 again)
+[ "$found" = "first | XXosed | closed | save 2" ] || shows "what was saved again and again, and its copies, have: $found"
 [ "$(cat "$B/header")" = first ] || shows "half a save has taken the name: $all"
 mode=$(stat -c %a "$(grep -lx closed "$B"/private*)")
 [ "$mode" = 600 ] || shows "a private save has come back with mode $mode"

@@ -22,18 +22,18 @@ must does solver "import fcntl, time; f = os.open('$B/locked', os.O_WRONLY); fcn
 for text in b'second', b'third': d = os.dup(f); begin(d, text); os.close(d); time.sleep(2)
 begin(f, b'')"
 must does solver "f = os.open('$B/goes-on', os.O_WRONLY); begin(f, b'body'); os.close(os.dup(f)); os.pwrite(f, b'+more', 4)"
-# Long enough for the node to learn that the files are still open. If it is slower, it has only the last save, which is as good.
+# Long enough for the node to learn that the files are still open.
 sleep 4
+for name in emptied half locked goes-on; do must within 60 is_known_unfinished bergen-1 "$B/$name"; done
 must lab kill bergen
 kill -9 "${STARTED[@]}"
 must lab start bergen
 must within 60 test -s "$B/half"
 settle
-all=$(cd "$B" && grep . -- * | xargs -d '\n')
-for name in emptied half locked; do
-    echo "$name: $(with_copies bergen-1 $name)"
-    [ "$(cat "$B/$name")" = first ] || shows "a version that was not finished has the name: $all"
-    grep -qx third "$B/$name (conflict"* || shows "the last confirmed save is in no copy: $all"
-done
-grep -q body "$B"/goes-on* || shows "what was closed half-way is in no file: $all"
-holds "$all"
+# The close before the last is kept too, since the last need not have been the end of a save. What was written after the last need not be durable.
+found=$(for name in emptied half locked goes-on; do echo "$name: $(with_copies bergen-1 $name)"; done | sed 's/ | half//; s/+more$//')
+[ "$found" = "emptied: first | second | third
+half: first | second | third
+locked: first | second | third
+goes-on: first | body" ] || shows "the files and their copies have: $(xargs -d '\n' <<<"$found")"
+holds

@@ -4,7 +4,7 @@
 # Story: A program commits to a SQLite database with `synchronous=off`, while the disks of its site's other nodes are full. The node keeps the
 #   commit in memory until there is room. It is then stopped with SIGTERM, and the commit is gone. On a local disk a clean stop loses nothing.
 #   The commit may now be refused, if the node has heard of the full disks by then. The database must have exactly those that were confirmed.
-#   Once it has heard, a commit must be refused. Lines that were written to an open file before the disks filled must survive the stop.
+#   Once it has heard, a commit must be refused. Lines that were written to an open file before the disks filled must survive the stop, under its marked name.
 # Cause: the last save before a stop could use no more of the disks than any other.
 . "$(dirname "$0")/../lib.sh"
 
@@ -36,5 +36,6 @@ rm -f "$(filler 2)" "$(filler 3)"
 must within 60 save "$(mnt bergen-2)/other" "there is room"
 rows=$(timeout 60 sqlite3 -cmd '.timeout 40000' "$(mnt bergen-2)/soundings.db" 'select count(*) from t' 2>&1)
 [ "$rows" = "$confirmed" ] || shows "$confirmed rows were committed, and after a clean stop the database has: $rows"
-cmp -s "$T/lines" "$(mnt bergen-2)/log" || shows "after a clean stop the log lacks lines that were accepted"
+cmp -s "$T/lines" "$(mnt bergen-2)/log (unfinished from bergen "* || shows "after a clean stop the log lacks lines that were accepted"
+[ ! -e "$(mnt bergen-2)/log" ] || shows "a file that nobody has finished has its real name"
 holds
