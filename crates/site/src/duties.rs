@@ -4,13 +4,14 @@
 //! deposed.
 
 use std::collections::HashMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use hawser_model::{FleetChange, NodeId};
 use hawser_replica::Command;
 use hawser_sitelog::Handling;
-use hawser_tree::DraftInfo;
-use tokio::time::sleep;
+use hawser_tree::{Call, DraftInfo};
+use tokio::time::{sleep, timeout};
 
 use crate::leases::tenants;
 use crate::order::{self, Life, Order, Row};
@@ -29,6 +30,9 @@ const MISSED_ROLL_CALLS: u32 = 32;
 /// A new leader calls the roll this often itself, whatever it had counted before. So many are also
 /// enough for a node that is no longer a member.
 const OWN_ROLL_CALLS: u32 = 4;
+
+/// With the time that it takes to give a node up, and to change the leader, this stays within the ten minutes that are promised.
+const SHARE_SILENT_AFTER: Duration = Duration::from_secs(300);
 
 /// A flush of content can be of many megabytes, so it may take as long as this many syncs of the log.
 const SYNCS_PER_FLUSH: u32 = 3;
@@ -92,6 +96,7 @@ impl Site {
         self.0.leading.send_replace(true);
         tokio::join!(
             self.tick_drafts(),
+            self.look_after_suspended_holds(),
             self.publish_addresses(),
             self.publish_release(),
             self.do_chores(),
@@ -140,6 +145,57 @@ impl Site {
                     missed.remove(&node);
                 }
             }
+        }
+    }
+
+    /// Lets other sites have what a node has left unfinished, once it has been silent for long or has been removed.
+    async fn look_after_suspended_holds(&self) {
+        let mut silent_since = HashMap::<NodeId, Instant>::new();
+        loop {
+            sleep(4 * ROLL_CALL).await;
+            let silent = self.view().tree().silent_writers();
+            silent_since.retain(|node, _| silent.contains(node));
+            for node in silent {
+                if self.nodes().iter().all(|it| it.member.id != node) {
+                    self.submit(Order::Replica(Command::NodeGone(node))).await;
+                } else if silent_since.entry(node).or_insert_with(Instant::now).elapsed()
+                    >= SHARE_SILENT_AFTER
+                {
+                    self.share_files_of(node).await;
+                }
+            }
+        }
+    }
+
+    /// Shares the files of all silent nodes, once each node that holds any has answered or been given up. Returns whether there were any.
+    pub async fn share_files_of_absent_nodes(&self) -> bool {
+        let is_awaited = |node: NodeId| {
+            let view = self.view();
+            !view.tree().held_by(node).is_empty() && !view.tree().silent_writers().contains(&node)
+        };
+        let is_heard_or_given_up = |node| async move {
+            while is_awaited(node) && self.answers_in_time(node, self.view().position()).await == Some(false)
+            {
+                sleep(ROLL_CALL).await;
+            }
+        };
+        let others = self.nodes().into_iter().map(|it| it.member.id).filter(|id| *id != self.node());
+        // One that only this node cannot reach is never given up.
+        _ = timeout(2 * MISSED_ROLL_CALLS * ROLL_CALL, join_all(others.map(is_heard_or_given_up))).await;
+        let (silent, mut has_shared) = (self.fresh().await.tree().silent_writers(), false);
+        for node in silent {
+            has_shared |= !self.view().tree().held_by(node).is_empty();
+            self.share_files_of(node).await;
+        }
+        has_shared
+    }
+
+    /// [Shares](Call::Share) the files that a silent node holds.
+    async fn share_files_of(&self, node: NodeId) {
+        let held = self.view().tree().held_by(node);
+        for ino in held {
+            // It can fail only if the file is gone, and its hold with it.
+            drop(self.call(0, Call::Share(ino)).await);
         }
     }
 

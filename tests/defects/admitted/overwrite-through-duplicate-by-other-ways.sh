@@ -2,7 +2,7 @@
 # Harm: lost data
 # Needs: one fault
 # Story: Relatives of overwrite-through-duplicate-undoes-its-saves, whose node is killed. What each last closed must be whole in some file, and no more open
-#   than it was. One that has twice written all of the file must have its last save under the name. One that closes half-way must show that half under no name.
+#   than it was. None has finished its file, so the last finished version keeps each name.
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen skarv
@@ -37,7 +37,8 @@ all=$(cd "$B" && grep . -- * | xargs -d '\n')
 for name in again once patched children private new; do
     grep -qx closed "$B/$name"* || shows "the last confirmed save of $name is in no file: $all"
 done
-[ "$(cat "$B/again")" = closed ] || shows "the last of many saves has lost its name: $all"
+found=$(with_copies bergen-1 again)
+[ "$found" = "first | XXosed | closed | save 2" ] || shows "what was saved again and again, and its copies, have: $found"
 [ "$(cat "$B/header")" = first ] || shows "half a save has taken the name: $all"
 mode=$(stat -c %a "$(grep -lx closed "$B"/private*)")
 [ "$mode" = 600 ] || shows "a private save has come back with mode $mode"

@@ -54,8 +54,7 @@ impl Adapter {
         let work = async move {
             gate_is_up.await;
             fs.admit_workstations_into(caller, ino(parent))?;
-            let look = || fs.lookup_for(Some(caller), ino(parent), &name);
-            let (found, other_name) = fs.with_rewrites_in_place(look).await?;
+            let (found, other_name) = fs.lookup_for(Some(caller), ino(parent), &name).await?;
             cache.up_to_date(found.ino).await;
             let true_name = match other_name {
                 Some(OtherName::Spelt(name)) => name,

@@ -7,14 +7,14 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use hawser_file_state::Event;
 use hawser_tree::{Companion, Ino};
 
 use super::index::WRITE_LOCK_BYTE;
 use super::pages::{Pages, word};
 use super::wal::FRAME_HEADER_BYTES;
-use crate::open::file::OpenFile;
+use crate::open::file::{OpenFile, State};
 use crate::open::handles::Handle;
-use crate::open::save::Turn;
 use crate::{Edit, FileSystem, Result};
 
 /// Whether a write to a log completes a commit `frame`. SQLite writes a frame's header and its page apart.
@@ -62,7 +62,7 @@ impl FileSystem {
         // They may have been thrown away just before that.
         handle.file.state.lock().await.abandoned.get(&handle.id).map_or(Ok(()), |error| Err(*error))?;
         if let Some(database) = database {
-            self.call_whole(&database, &database.turn.lock().await).await;
+            self.tell(&database, &database.turn.lock().await, Event::FinishAll).await?;
         }
         Ok(())
     }
@@ -111,15 +111,9 @@ impl FileSystem {
         self.save_commit(&wal).await
     }
 
-    /// Call it before any save. Whoever asks for that, a database's new pages must not be durable before the journal that undoes them.
-    pub(crate) async fn save_journal_of(&self, file: &OpenFile, _: &Turn<'_>) -> Result<()> {
-        let state = file.state.lock().await;
-        let database = state.database.filter(|_| state.is_database_itself() && state.unsaved.is_some());
-        drop(state);
-        let Some(journal) = database.and_then(|it| self.open_companion(it, Companion::Journal)) else {
-            return Ok(());
-        };
-        Box::pin(self.save_if_written(&journal, &journal.turn.lock().await)).await
+    /// Whoever asks for a save, a database's new pages must not be durable before the journal that undoes them.
+    pub(crate) fn journal_to_save_first(&self, state: &State) -> Option<Arc<OpenFile>> {
+        self.open_companion(state.database.filter(|_| state.is_database_itself())?, Companion::Journal)
     }
 
     /// Saves a database after what could repair it. It cannot change in between.

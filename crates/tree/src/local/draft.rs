@@ -196,6 +196,7 @@ impl Edit<'_, '_> {
         if self.records.is_empty() {
             return;
         }
+        self.remove_unneeded_shares();
         self.tree.touched.has_local_change = true;
         let joined = self.drafts();
         self.urgent |= !joined.is_disjoint(&self.follows);
@@ -494,6 +495,7 @@ impl Tree<'_> {
         self.header.last_change = None;
         self.take_over_removals();
         self.forget_strays();
+        self.forget_suspended(None);
         self.forget_passing_records();
         self.forget_repeats(|_| true);
         for (id, _) in self.view().all_drafts() {

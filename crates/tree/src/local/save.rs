@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use hawser_model::{
-    Action, AttrChange, Attrs, Body, MEMBER_XATTR, Name, ObjectId, Op, Passage, Place, Seen, SiteId, Time,
-    holds_values,
+    Action, AttrChange, Attrs, Body, Level, MEMBER_XATTR, Name, ObjectId, Op, Passage, Place, Seen, SiteId,
+    Time, holds_values,
 };
 
 use super::edit::{Edit, Inode, Source};
@@ -16,7 +16,7 @@ use crate::storage::{Key, Table, load};
 use crate::view::{Directory, Thing};
 use crate::{
     Ascent, Branch, CallError, ConflictKind, Event, Fate, Ino, LastSaves, LastShown, Manner, Note, NoteKind,
-    Overwrites, Save, View,
+    Overwrites, Save, UNFINISHED_XATTR, View,
 };
 
 /// How many unlinked inode numbers are remembered. A save to one that has been forgotten is taken
@@ -84,20 +84,31 @@ impl Edit<'_, '_> {
         let is_only_new = present.hold.as_ref().is_some_and(Hold::replaces_nothing)
             && [&present.body, &Body::File(save.content)].iter().all(|body| body.bytes_apart().is_none())
             && self.slot(slots[0]).shown_before().is_some();
+        let last_close = present.hold.as_ref().map(|hold| hold.last_close.clone()).unwrap_or_default();
         let mut inode = saved(present, save);
         if let Some(hold) = inode.hold.as_mut().filter(|it| is_only_new && it.writing.fate == Fate::SetAside)
         {
             hold.writing.fate = Fate::Unfinished;
         }
         inode.attrs = with_own_changes(inode.attrs, save);
-        if let Some(hold) = inode.hold.as_mut().filter(|hold| hold.last_close == LastClose::Present)
-            && save.overwrites != Overwrites::Nothing
-            && save.writing.is_unasked
-            && save.writing.fate == Fate::SetAside
-        {
-            let closed = Face { attrs: file.attrs(), ..file.leader().clone() };
-            hold.last_close = LastClose::Overwritten(Box::new(self.tree.view().unseen(closed)));
+        if let Some(hold) = &mut inode.hold {
+            let closed = || {
+                let closed = Face { attrs: file.attrs(), ..file.leader().clone() };
+                Box::new(self.tree.view().unseen(closed))
+            };
+            let is_document = !matches!(save.writing.fate, Fate::Kept | Fate::Dropped);
+            let overwrites =
+                last_close == LastClose::Present && save.overwrites != Overwrites::Nothing && is_document;
+            match last_close {
+                _ if overwrites && !save.closes_bytes() => hold.last_close = LastClose::Overwritten(closed()),
+                _ if !save.closes_bytes() || self.tree.view().level() < Level::UNFINISHED_FILES => {}
+                LastClose::Overwritten(closed) => hold.earlier_close = Some(closed),
+                _ if overwrites => hold.earlier_close = Some(closed()),
+                _ => {}
+            }
         }
+        let is_set_aside = file.is_copy() && inode.attrs.xattrs.contains_key(UNFINISHED_XATTR);
+        let is_own = self.take_over_unfinished(file, &mut inode, save);
         let claims = save.claim && !self.tree.view().has_only_left_companions(&file.leader().place);
         let stale = self.stale_basis(&slots, &inode, save.basis.map(|basis| basis.seen));
         if save.keeps_present
@@ -115,11 +126,10 @@ impl Edit<'_, '_> {
             let dir = self.directory_of(file);
             let slots = self.slots_to_save(&dir, file);
             self.keep_both(&dir, &slots, inode, None);
-        } else if stale.is_some() || !self.resume(save, Some(file), &inode) {
-            let view = self.tree.view();
-            let is_half = view.builds_on_anothers_half(save)
-                || save.writing.is_unasked && view.interrupted_on(save.ino).is_some();
-            self.save_over(file, inode, stale, !is_half && self.may_reclaim(file, save));
+        } else if is_set_aside && is_own && !save.writing.is_unasked && self.may_reclaim(file, save) {
+            self.take_name_back(file, inode);
+        } else {
+            self.save_over(file, inode, stale, !is_set_aside && self.may_reclaim(file, save));
         }
         self.saved = Some(save.ino);
         // The log that these commits came from is about to say that nobody need wait for it.
@@ -139,11 +149,6 @@ impl Edit<'_, '_> {
         }
         require(save.ino <= view.header.last_ino, CallError::Forgotten)?;
         let (last, read) = (save.last_shown.as_deref(), save.basis.map(|basis| basis.seen));
-        if last.is_some_and(|last| self.resume(save, None, &brought_back(save.ino, last.attrs.clone(), save)))
-        {
-            return Ok(save.ino);
-        }
-        let view = self.tree.view();
         let handles = view.kept_as(save.ino).or(last.map(|last| last.seen)).map(|seen| view.reissued(seen));
         // The process may remember an earlier holder of the name, which has since moved elsewhere.
         let is_this_file = |(basis, branch): &(Seen, Branch)| {
@@ -154,7 +159,21 @@ impl Edit<'_, '_> {
             |seen: Option<Seen>| seen.zip(view.branch_of(seen?).filter(|it| !it.head.body.is_directory()));
         let remembered = known(read).filter(|it| self.source == Source::Basis && is_this_file(it));
         let Some((basis, branch)) = remembered.or_else(|| known(handles)) else {
-            return self.save_afresh(save, last.ok_or(CallError::Forgotten)?);
+            let last = last.ok_or(CallError::Forgotten)?;
+            // It was set aside while it was empty, and goes on to replace what it had set out to.
+            let Some(restored) = view
+                .restored_in_place_of(self.by.uid, last)
+                .filter(|it| save.reclaim && self.may_displace(it, save))
+            else {
+                return self.save_afresh(save, last);
+            };
+            let (dir, attrs) = (
+                self.directory_of(&restored),
+                attrs_through_handle(Some(last.attrs.clone()), &restored.attrs()),
+            );
+            let slots = self.slots_to_save(&dir, &restored);
+            self.put(&dir, &slots, &brought_back(save.ino, with_own_changes(attrs, save), save));
+            return Ok(save.ino);
         };
         let record = view.record(basis.object);
         let line = branch.fork.map_or(basis.object.0, |(first, _)| first);
@@ -394,9 +413,8 @@ impl Edit<'_, '_> {
 fn saved(inode: Inode, save: &Save) -> Inode {
     let hold = save.node().map(|node| {
         let public = Some((inode.body.clone(), inode.mtime));
-        // A save that another node has finished must not become a part of this one, which may be broken off.
-        let earlier = inode.hold.clone().filter(|hold| !hold.writing.is_finished || hold.is_by(node));
-        let mut hold = earlier.unwrap_or(Hold { public, is_log: true, ..Hold::new(node, save.ino, true) });
+        let mut hold =
+            inode.hold.clone().unwrap_or(Hold { public, is_log: true, ..Hold::new(node, save.ino, true) });
         let appends = save.manner == Manner::Append && save.writing.fate == Fate::Sealed;
         hold.is_log = appends && (hold.is_log || !hold.saved && hold.is_by(node));
         // Nobody need wait for nodes that have no byte left in the file.
