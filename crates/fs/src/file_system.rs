@@ -42,6 +42,7 @@ use crate::open::table::OpenFiles;
 use crate::open::writers::Writers;
 use crate::recent::Recent;
 use crate::samba::Documents;
+use crate::samba::resumptions::Attempts;
 use crate::samba::searches::Searches;
 use crate::sqlite::{IndexMemory, clear_up_after_dead_nodes};
 use crate::{AskNeighbours, Errno, Gate, Result};
@@ -95,6 +96,7 @@ pub(crate) struct Shared {
     pub last_lookups: Mutex<LastLookups>,
     pub searches: Mutex<Searches>,
     pub documents: Mutex<Documents>,
+    pub attempts: Attempts,
     pub change_times: Mutex<ChangeTimes>,
     pub append_runs: Mutex<Runs>,
     pub threads: Threads,
@@ -164,7 +166,8 @@ impl FileSystem {
             indexes: IndexMemory::default(),
             last_lookups: Mutex::new(LastLookups::new()),
             searches: Mutex::new(Searches::new()),
-            documents: Mutex::new(Documents::new()),
+            documents: Mutex::default(),
+            attempts: Attempts::default(),
             change_times: Mutex::new(ChangeTimes::new()),
             append_runs: Mutex::new(Runs::new()),
             threads: Threads::new(),

@@ -68,7 +68,7 @@ pub(crate) fn set_up(Failover { share, data, address, interface, router_id, etc 
     let (main, include) =
         (etc.join("samba/smb.conf"), format!("include = {}", plain_path(&etc.join(SHARE_FILE))?));
     let present = read(&main)?.with_context(|| {
-        format!("there is no {}\nhint: apt install samba samba-vfs-modules keepalived", main.display())
+        format!("there is no {}\nhint: apt install ./hawser-samba_*.deb keepalived", main.display())
     })?;
 
     for (path, text) in &files {

@@ -36,7 +36,7 @@ pub(crate) fn config(Share { mount, share, windows_acls }: Share) -> Result<Stri
 /// An absolute path that is safe between single quotes.
 pub(crate) fn plain_path(path: &Path) -> Result<String> {
     let path = std::path::absolute(path)?;
-    // Samba expands `%`, squeezes spaces, and hands the path to a shell as root.
+    // Samba expands `%` and squeezes spaces, and keepalived runs a path as root.
     let is_plain = |text: &&str| {
         text.chars().all(|c| c.is_alphanumeric() || "/-_.+@ ".contains(c))
             && !text.contains("  ")

@@ -36,6 +36,8 @@ impl Level {
     pub const MERGED_MODES: Self = Self(4);
     /// Adds [`crate::Action::OnFork`].
     pub const WORD_ON_FORKS: Self = Self(4);
+    /// Adds share modes between a site's nodes, and the site's notes of what Samba's clients are overwriting.
+    pub const SAMBA_MODULE: Self = Self(5);
 }
 
 /// What a program, or a whole site, can work with. It is in every greeting, so it never gains a field.

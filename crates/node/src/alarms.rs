@@ -89,6 +89,8 @@ pub enum AlarmKind {
     Unmounted,
     /// This node cannot get the port that `--listen` names.
     NotListening,
+    /// A share on this node's mount lacks Hawser's module, and has been refused a change.
+    SambaWithoutModule,
 }
 
 impl AlarmKind {
@@ -167,6 +169,9 @@ impl Node {
         }
         alarms.extend(self.net.why_not_listening().map(|why| AlarmKind::NotListening.because(why)));
         alarms.extend(self.files_under_mount());
+        if self.fs.get().is_some_and(hawser_fs::FileSystem::has_refused_samba) {
+            alarms.push(AlarmKind::SambaWithoutModule.because(hawser_fs::MODULE_IS_MISSING));
+        }
         alarms.extend(self.burst_alarms(caller, view));
         if let differing @ [_, ..] = &self.site.differing_nodes()[..] {
             let nodes = Vec::from_iter(differing.iter().map(|node| node.address.as_str())).join(", ");

@@ -28,6 +28,7 @@ mod poison;
 mod reclaim;
 mod releases;
 mod remote;
+mod samba_notes;
 mod seed;
 mod start;
 mod stopwatch;

@@ -74,6 +74,8 @@ pub(crate) enum Order {
     LinkLedger(String, Vec<u8>),
     /// The other sites of which the gateway sees two copies running.
     Twins(Vec<hawser_model::SiteId>),
+    /// Replaces or removes the [note](crate::samba_notes) with that key.
+    SambaNote(Vec<u8>, Option<Vec<u8>>),
 }
 
 /// The directories that a kernel has found under the names of a rename or `rmdir`. Another node may have moved them since.
@@ -211,6 +213,8 @@ pub(crate) enum Row {
     LinkLedger = 49,
     /// See [`Order::Twins`].
     Twins = 57,
+    /// See [`Order::SambaNote`].
+    SambaNotes = 139,
     /// How this copy of the rows has [differed](crate::digests) from the leader's. No entry of the log has it.
     Drift = 145,
 }
@@ -404,6 +408,14 @@ impl Executor<'_> {
             }
             Order::LinkLedger(ref month, ref ledger) => {
                 self.txn.put(Table::Host, Row::LinkLedger.key().bytes(month.as_bytes()), ledger);
+                Answer::Done
+            }
+            Order::SambaNote(ref key, ref note) => {
+                let key = Row::SambaNotes.key().bytes(key);
+                match note {
+                    Some(note) => self.txn.put(Table::Host, key, note),
+                    None => self.txn.delete(Table::Host, key),
+                }
                 Answer::Done
             }
             Order::Twins(ref sites) => {

@@ -30,6 +30,11 @@ impl Lab {
         if !self.is_shaped() {
             return Err(Error::Invalid("Samba needs the lab's own network, and so root".into()));
         }
+        if built_module().is_none() && !is_module_installed() {
+            let advice =
+                "Samba needs Hawser's module: run scripts/build-samba-module, or install hawser-samba";
+            return Err(Error::Invalid(advice.into()));
+        }
         self.members(who)?.into_iter().try_for_each(|node| self.start_samba(node, args))
     }
 
@@ -53,14 +58,12 @@ impl Lab {
         backdated.doing("configure Samba")?;
         write("passwd", passwd())?;
         write("group", format!("root:x:0:\nnogroup:x:65534:\ndesign:x:{SAMBA_GROUP}:\n"))?;
-        write("mtab", format!("tree {} fuse.hawser rw 0 0\n", mount.replace(' ', "\\040")))?;
-        let library = self.launcher.compile(&dir.join("mounts.c"), include_str!("samba.c"))?;
 
         let on_machine = |program: &str| {
             let mut command = self.command(&node.name, program);
-            command.env("LD_PRELOAD", format!("libnss_wrapper.so {}", library.display()));
+            command.env("LD_PRELOAD", "libnss_wrapper.so");
             command.env("NSS_WRAPPER_PASSWD", dir.join("passwd")).env("NSS_WRAPPER_GROUP", dir.join("group"));
-            command.env("HAWSER_LAB_MTAB", dir.join("mtab")).env("SMB_CONF_PATH", &config);
+            command.env("SMB_CONF_PATH", &config);
             command
         };
         let mut script = format!("net setlocalsid {DOMAIN_SID}");
@@ -98,12 +101,29 @@ impl Lab {
     }
 }
 
+/// The one that `HAWSER_SAMBA_MODULE` names, or else that of the source tree in which this program was built or is run.
+fn built_module() -> Option<PathBuf> {
+    let within = |path: PathBuf| {
+        path.ancestors().map(|dir| dir.join("target/samba/hawser.so")).find(|it| it.is_file())
+    };
+    let places = [std::env::current_exe(), std::env::current_dir()];
+    std::env::var_os("HAWSER_SAMBA_MODULE")
+        .map(PathBuf::from)
+        .or_else(|| places.into_iter().flatten().find_map(within))
+}
+
+fn is_module_installed() -> bool {
+    let mut architectures = fs::read_dir("/usr/lib").into_iter().flatten().flatten();
+    architectures.any(|dir| dir.path().join("samba/vfs/hawser.so").is_file())
+}
+
 /// What keeps one server's files apart from the host's and the other nodes'.
 fn globals(dir: &Path, log: &Path) -> String {
     let mut text = "[global]\n    server role = standalone server\n    netbios name = HAWSER\n".to_owned();
     for place in ["private dir", "lock directory", "state directory", "cache directory", "pid directory"] {
         text += &format!("    {place} = {}\n", dir.display());
     }
+    text.extend(built_module().map(|module| format!("    preload modules = {}\n", module.display())));
     text += &format!("    ncalrpc dir = {}\n    log file = {}\n", dir.join("rpc").display(), log.display());
     text + &format!("    smb ports = {PORT}\n    disable netbios = yes\n    load printers = no\n\n")
 }

@@ -26,8 +26,6 @@ use crate::error::{Cause, broken};
 use crate::file_system::now;
 use crate::open::handles::Handles;
 use crate::recent::Recent;
-use crate::samba::REAL_NAME_XATTR;
-use crate::samba::stand_ins::with_stand_ins;
 use crate::{Caller, Errno, FileSystem, HandleId, Metadata, Result};
 
 const TOP: &[u8] = b".hawser";
@@ -204,9 +202,6 @@ impl Annex {
     }
 
     pub async fn xattr(&self, caller: Caller, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
-        if let Some(name) = name.strip_prefix(REAL_NAME_XATTR) {
-            return self.real_name(caller, ino, name).await;
-        }
         // Those hold data, such as Windows' streams. The others say who may use the file.
         let exhibit =
             if name.starts_with(b"user.") { self.readable(caller, ino).await } else { self.get(ino) }?;
@@ -219,13 +214,10 @@ impl Annex {
         Ok(self.get(ino)?.former().map(|it| xattr_names_of(caller, &it.attrs)).unwrap_or_default())
     }
 
-    /// See [`FileSystem::real_name`].
-    async fn real_name(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<Vec<u8>> {
-        if self.rules() == NameRules::Exact {
-            return Err(Errno::OPNOTSUPP);
-        }
-        let found = self.find(caller, dir, name).await.map_err(|_| Errno::NODATA)?;
-        Ok([with_stand_ins(found.former().map_or(name, |it| it.place.name.as_bytes())), vec![0]].concat())
+    /// How `name` is spelt in `dir`.
+    pub async fn spelling(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<Vec<u8>> {
+        let found = self.find(caller, dir, name).await.map_err(|_| Errno::NOENT)?;
+        Ok(found.former().map_or(name, |it| it.place.name.as_bytes()).to_vec())
     }
 
     async fn readable(&self, caller: Caller, ino: Ino) -> Result<Arc<Exhibit>> {

@@ -16,7 +16,6 @@ use crate::file_system::now;
 use crate::locks::lost::Program;
 use crate::open::closing::DESCRIPTORS_KNOWN_WITHIN;
 use crate::open::file::OpenFile;
-use crate::samba::REAL_NAME_XATTR;
 use crate::samba::streams::is_of_stream;
 use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Result};
 
@@ -159,6 +158,7 @@ impl FileSystem {
         handle: Option<HandleId>,
         set: SetMetadata,
     ) -> Result<Metadata> {
+        self.refuse_samba_without_module(caller)?;
         match (set.size, handle) {
             (Some(size), Some(handle)) => {
                 self.write_as(caller, handle);
@@ -304,9 +304,6 @@ impl FileSystem {
 
     /// The value of an extended attribute.
     pub async fn xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
-        if let Some(name) = name.strip_prefix(REAL_NAME_XATTR) {
-            return self.real_name(ino, name).await;
-        }
         check_namespace(name)?;
         if name != STATE_XATTR {
             let mut attrs = self.current(&self.0.site.fresh().await, ino).await?.attrs;
@@ -345,8 +342,7 @@ impl FileSystem {
         if is_acl(&name) {
             return self.set_acl(caller, ino, name, value, false).await;
         }
-        let _claim =
-            self.claim_for_stream(caller, ino, &name, value.as_ref().map_or(0, |it| it.len())).await?;
+        self.refuse_samba_without_module(caller)?;
         let Some(must_exist) = must_exist else {
             return self.change_attrs(caller, ino, vec![AttrChange::Xattr { name, value }], None).await;
         };
@@ -383,6 +379,7 @@ impl FileSystem {
         value: Option<Vec<u8>>,
         drop_set_gid: bool,
     ) -> Result<()> {
+        self.refuse_samba_without_module(caller)?;
         let acl = value.as_deref().map(|value| Acl::decode(value).ok_or(Errno::INVAL)).transpose()?;
         let attrs = self.current(&self.0.site.fresh().await, ino).await?.attrs;
         let changes = match acl {

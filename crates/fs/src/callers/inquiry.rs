@@ -7,12 +7,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::callers::cached_size::cached_size;
-use crate::callers::connections::{Socket, connection};
 use crate::callers::outputs::{has_mapped, outputs};
 use crate::callers::paths::purpose_of_lookup;
 use crate::callers::process::{
     family_has_open, has_open, is_closing, is_output_or_mapped, is_reading_link, is_shell_or_flock,
-    mapped_for_writing, may_create, open_inodes,
+    mapped_for_writing, may_create,
 };
 use crate::file_system::Shared;
 use crate::gate::Device;
@@ -31,12 +30,10 @@ pub(crate) enum Inquiry {
     IsOutputOrMapped { device: Device, inode: u64, could_be_mapped: bool },
     IsClosing { thread: u32 },
     IsReadingLink { thread: u32 },
-    OpenInodes { pid: u32, device: Device, unused: Vec<u8> },
     IsShellOrFlock { thread: u32 },
     MayCreate { thread: u32 },
     Outputs { pid: u32, thread: u32, device: Device },
     HasMapped { pid: u32, device: Device, inode: u64 },
-    Connection { pid: u32, known: Option<Socket> },
     PurposeOfLookup { thread: u32, name: Vec<u8> },
 }
 
@@ -58,10 +55,8 @@ impl Inquiry {
             Self::MayCreate { thread } => codec::encode(&may_create(thread)),
             Self::Outputs { pid, thread, device } => codec::encode(&outputs(pid, thread, device)),
             Self::HasMapped { pid, device, inode } => codec::encode(&has_mapped(pid, device, inode)),
-            Self::Connection { pid, known } => codec::encode(&connection(pid, known)),
             Self::IsClosing { thread } => codec::encode(&is_closing(thread)),
             Self::IsReadingLink { thread } => codec::encode(&is_reading_link(thread)),
-            Self::OpenInodes { pid, device, .. } => codec::encode(&open_inodes(pid, device)),
         }
     }
 }

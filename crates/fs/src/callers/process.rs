@@ -14,11 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::callers::system_call::{SystemCall, as_owner_if_refused};
 use crate::recent::Recent;
+use crate::samba::clients::Clients;
 
 /// Each takes a descriptor, and there may be twice as many.
 const REMEMBERED_THREADS: usize = 256;
-
-const SAMBA_THREADS: usize = 1 << 16;
 
 const LONGEST_LINEAGE: usize = 256;
 
@@ -26,11 +25,14 @@ const LONGEST_LINEAGE: usize = 256;
 const MOST_RELATIVES: usize = 64;
 
 /// One life of one process, whichever of its threads is calling.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Process {
     pid: u32,
     started_ticks: u64,
     is_samba: bool,
+    /// It has Samba's name, and has not greeted this node.
+    #[serde(skip)]
+    is_smbd_without_module: bool,
     /// It does not outlive the mount, so this is never stored.
     #[serde(skip)]
     is_nfs_server: bool,
@@ -42,17 +44,22 @@ pub(crate) struct Process {
 /// Which process each of the latest callers belongs to. Reading that costs more than the rest of an open.
 pub(crate) struct Threads {
     latest: Mutex<Recent<u32, Arc<(File, Process)>>>,
-    /// Kept apart, so that other callers cannot crowd an idle client out.
-    of_samba: Mutex<Recent<u32, ()>>,
+    /// These have said who they are.
+    pub of_samba: Clients,
 }
 
 impl Threads {
     pub fn new() -> Self {
-        Self { latest: Recent::new(REMEMBERED_THREADS).into(), of_samba: Recent::new(SAMBA_THREADS).into() }
+        Self { latest: Recent::new(REMEMBERED_THREADS).into(), of_samba: Clients::default() }
     }
 
     /// The process that `thread` belongs to, unless it has ended or is hidden from this one.
     pub fn process_of(&self, thread: u32) -> Option<Process> {
+        let of_samba = |pid| self.of_samba.get(pid).map(|client| client.process);
+        of_samba(thread).or_else(|| self.look_up(thread).map(|it| of_samba(it.pid).unwrap_or(it)))
+    }
+
+    fn look_up(&self, thread: u32) -> Option<Process> {
         // A thread's directory is empty once it has ended, even if another has taken its number.
         let known = self.latest.lock().get(&thread).cloned();
         if let Some(known) =
@@ -62,15 +69,7 @@ impl Threads {
         }
         let (directory, process) = (File::open(format!("/proc/{thread}")).ok()?, Process::of_thread(thread)?);
         self.latest.lock().insert(thread, Arc::new((directory, process)));
-        if process.is_samba {
-            self.of_samba.lock().insert(thread, ());
-        }
         Some(process)
-    }
-
-    /// Whether `thread` was Samba's when it was last identified.
-    pub fn was_samba(&self, thread: u32) -> bool {
-        self.of_samba.lock().get(&thread).is_some()
     }
 }
 
@@ -85,15 +84,25 @@ impl Process {
         Some(Self {
             pid,
             started_ticks,
-            is_samba: name == "smbd" || name.starts_with("smbd["),
+            is_samba: false,
+            is_smbd_without_module: name == "smbd" || name.starts_with("smbd["),
             is_nfs_server: name == "ganesha.nfsd",
             is_rsync: name == "rsync",
         })
     }
 
-    /// By its name, which any process may take: this gives it no right that it lacked.
+    /// One that has greeted this node through Samba's module. It may be hidden in `/proc`.
+    pub fn of_samba(pid: u32) -> Self {
+        let started_ticks = Self::of_thread(pid).map_or(0, |it| it.started_ticks);
+        Self { pid, started_ticks, is_samba: true, ..Self::default() }
+    }
+
     pub fn is_samba(self) -> bool {
         self.is_samba
+    }
+
+    pub fn is_smbd_without_module(self) -> bool {
+        self.is_smbd_without_module
     }
 
     /// Whether it acts for every user of every workstation, whom the mount cannot tell apart.
@@ -178,15 +187,6 @@ pub(crate) fn has_open(pid: u32, device: (u32, u32), inode: u64) -> Option<bool>
     };
     let mut leads = descriptors.flatten().map(|descriptor| leads_to(descriptor.path(), device, inode));
     leads.find(|leads| *leads != Some(false)).unwrap_or(Some(false))
-}
-
-/// The inodes on `device` for which a process has a descriptor, unless it is hidden.
-pub(crate) fn open_inodes(pid: u32, device: (u32, u32)) -> Option<Vec<u64>> {
-    let mut inodes = Vec::new();
-    for descriptor in std::fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten() {
-        inodes.extend(inode_behind(descriptor.path(), device)?);
-    }
-    Some(inodes)
 }
 
 /// Whether any process that is not hidden has that inode on `device` as its standard output or error, or mapped for writing.

@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -27,7 +27,6 @@ use super::handshake;
 use super::node_ids::{Directories, ino};
 use super::replies::{Reply, attributes, done};
 use crate::locks::directories::DirectoryLocks;
-use crate::samba::long_names::LongNames;
 use crate::{Access, Edit, Errno, FileSystem, Gate, HandleId, LockRequest, Result, Seek};
 
 const BLOCK_BYTES: u32 = 4096;
@@ -38,7 +37,7 @@ pub(super) struct Adapter {
     pub cache: Arc<KernelCache>,
     pub directories: Arc<Mutex<Directories>>,
     pub detour_links: Arc<Mutex<DetourLinks>>,
-    pub long_names: Arc<Mutex<LongNames>>,
+    pub data_dir: PathBuf,
     pub directory_locks: Arc<DirectoryLocks>,
     pub ended: watch::Sender<bool>,
     pub gate: Arc<Gate>,

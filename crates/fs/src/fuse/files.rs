@@ -130,10 +130,7 @@ impl Adapter {
             return self.calls.answer_now(|| reply.ok());
         }
         let (fs, caller) = (self.fs.clone(), caller(req));
-        let work = async move {
-            fs.break_off_if_client_has_left(caller, HandleId(fh.0)).await;
-            fs.close_by(Some(caller.thread), HandleId(fh.0), owner.0).await
-        };
+        let work = async move { fs.close_descriptor(caller.thread, HandleId(fh.0), owner.0).await };
         self.run(req, Irrevocable, work, reply, done)
     }
 
@@ -146,7 +143,7 @@ impl Adapter {
             return self.calls.answer_now(|| reply.ok());
         }
         let fs = self.fs.clone();
-        let work = async move { fs.release(HandleId(fh.0)).await };
+        let work = async move { fs.release_descriptor(HandleId(fh.0)).await };
         self.run(req, Irrevocable, work, reply, done)
     }
 

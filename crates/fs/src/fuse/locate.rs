@@ -4,9 +4,12 @@
 //! the tree needs no marker file. Nothing here calls into the mount, which may be dead or waiting.
 
 use std::ffi::OsString;
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Component, Path, PathBuf};
 use std::{fs, io};
+
+use rustix::fs::{Mode, OFlags};
 
 /// The mount table shows it as the type `fuse.hawser`.
 pub(crate) const SUBTYPE: &str = "hawser";
@@ -147,6 +150,16 @@ fn unescape(field: &[u8]) -> PathBuf {
         bytes.extend(rest);
     }
     OsString::from_vec(bytes).into()
+}
+
+/// Calls `act` with a path to the `socket` in `dir` that fits a socket address, which holds only 107 bytes.
+pub fn with_short_path<T>(
+    dir: &Path,
+    socket: &str,
+    act: impl FnOnce(PathBuf) -> io::Result<T>,
+) -> io::Result<T> {
+    let dir = rustix::fs::open(dir, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    act(format!("/proc/self/fd/{}/{socket}", dir.as_raw_fd()).into())
 }
 
 #[cfg(test)]

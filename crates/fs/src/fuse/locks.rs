@@ -22,11 +22,8 @@ impl Adapter {
             return reply.ok();
         }
         let Some(mode) = convert::lock_mode(kind) else {
-            let (fs, caller) = (self.fs.clone(), convert::caller(req));
-            let work = async move {
-                fs.break_off_if_client_has_left(caller, lock.handle).await;
-                fs.unlock(lock).await
-            };
+            let fs = self.fs.clone();
+            let work = async move { fs.unlock(lock).await };
             return self.run(req, Change, work, reply, done);
         };
         let cache = self.cache.clone();

@@ -40,7 +40,7 @@ use hawser_site::{Cache, Site};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::mount::UnmountFlags;
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{Instant, sleep};
 
 use self::adapter::Adapter;
@@ -50,7 +50,7 @@ pub use self::covered::Covered;
 pub use self::early::EarlyMount;
 use crate::crew::Crew;
 use crate::locks::directories::DirectoryLocks;
-use crate::samba::long_names::LongNames;
+use crate::samba::socket::Socket;
 use crate::{Errno, FileSystem, Gate, editors::editors_file, locate};
 
 /// Requests that wait leave these threads, so more would only share out the same processors.
@@ -106,6 +106,7 @@ pub struct Mount {
     session: BackgroundSession,
     unmounter: SessionUnmounter,
     ended: watch::Receiver<bool>,
+    _samba: JoinSet<()>,
 }
 
 /// Mounts `site`'s tree, after clearing any mount that a killed node left there.
@@ -118,6 +119,8 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
     if early.is_some() {
         fs.0.inquiries_go_to.get_or_init(|| gate.clone());
     }
+    let socket = Socket::bind(&data_dir).map_err(|error| MountError::DataDir(data_dir.clone(), error))?;
+    let _samba = JoinSet::from_iter([socket.serve(fs.clone())]);
     let cache = Arc::new(KernelCache::new(fs.clone(), &mountpoint));
     let (ended_sender, ended) = watch::channel(false);
     site.attach(Arc::downgrade(&cache) as Weak<dyn Cache>);
@@ -151,7 +154,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         cache: cache.clone(),
         directories: cache.mover.directories.clone(),
         detour_links: Arc::default(),
-        long_names: Arc::new(LongNames::new().into()),
+        data_dir: data_dir.clone(),
         ended: ended_sender,
     };
     let mounting = spawn_blocking(move || {
@@ -198,7 +201,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         if let Err(error) = setting.and_then(|mut setting| setting.write_all(READ_AHEAD_KIB.as_bytes())) {
             tracing::info!(%error, "cannot have the kernel read further ahead; large files will be read more slowly");
         }
-        Ok(Mount { fs, cache, covered, mountpoint, session, unmounter, ended })
+        Ok(Mount { fs, cache, covered, mountpoint, session, unmounter, ended, _samba })
     });
     mounting.await.expect("mounting does not panic")
 }

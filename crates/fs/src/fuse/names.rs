@@ -59,8 +59,7 @@ impl Adapter {
             let Some(true_name) = true_name else { return Ok((found, None)) };
             Ok((found, Some(Detour::choose(&fs, caller.thread, (ino(parent), name), true_name).await)))
         };
-        let (long_names, links, arrived) =
-            (self.long_names.clone(), self.detour_links.clone(), Instant::now());
+        let (links, arrived) = (self.detour_links.clone(), Instant::now());
         self.calls.run(req, Query, work, drop, move |answer: Result<(Metadata, Option<Detour>)>| {
             let found = answer.as_ref().ok().map(|(metadata, _)| metadata.ino);
             match answer {
@@ -80,7 +79,6 @@ impl Adapter {
                     kernel.vacated.look_up_after(caller.thread, dir.ino)
                 }
                 Err(error) => {
-                    long_names.lock().note_miss(caller.thread, ino(parent), &place.1);
                     kernel.mover.directories.lock().found_none(caller.thread, place.clone());
                     reply.fail(error)
                 }
@@ -112,10 +110,6 @@ impl Adapter {
     }
 
     pub fn open_dir(&self, req: &Request, id: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
-        let asks_in_vain = self.long_names.lock().is_about_to_ask(req.pid(), ino(id), flags.0);
-        if asks_in_vain && self.fs.is_samba(caller(req)) {
-            return reply.fail(Errno::OPNOTSUPP);
-        }
         let (dir, handle) = (ino(id), self.fs.open_dir(ino(id)));
         if flags.0 & libc::O_DIRECTORY != 0 && self.fs.is_samba(caller(req)) {
             self.cache.notices.samba_opened(dir, handle);

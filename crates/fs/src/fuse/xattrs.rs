@@ -1,6 +1,7 @@
 //! The requests about extended attributes. The node's own threads use two names as signals.
 
 use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 
 use fuser::{INodeNo, ReplyEmpty, ReplyXattr, Request, XattrFlags};
 
@@ -13,6 +14,7 @@ use super::node_ids::ino;
 use super::replies::{Reply, answer_xattr, done};
 use crate::Errno;
 use crate::gate::herald::HERALDS_XATTR;
+use crate::samba::socket::HOME_XATTR;
 
 impl Adapter {
     pub fn get_xattr(&self, req: &Request, id: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
@@ -23,11 +25,10 @@ impl Adapter {
         if name == HERALDS_XATTR.as_bytes() && self.cache.notices.is_herald(req.pid()) {
             return answer_xattr(&[], room, reply);
         }
-        let caller = caller(req);
-        let work = async move {
-            fs.note_if_samba_opens(caller, &name).await;
-            fs.xattr(ino(id), &name).await
-        };
+        if name == HOME_XATTR {
+            return answer_xattr(self.data_dir.as_os_str().as_bytes(), room, reply);
+        }
+        let work = async move { fs.xattr(ino(id), &name).await };
         self.run(req, Query, work, reply, move |reply, value| answer_xattr(&value, room, reply))
     }
 

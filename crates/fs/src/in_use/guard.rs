@@ -82,10 +82,12 @@ impl FileSystem {
             return Ok(());
         }
         let Some(refusal) = self.refusal_for(caller, rows, file) else { return Ok(()) };
-        // The kernel keeps `O_CREAT` to itself if the file is there, and Samba overwrites a file without `O_TRUNC`.
-        if self.ask(Inquiry::MayCreate { thread: caller.thread }, DESCRIPTORS_KNOWN_WITHIN).await
-            != Some(false)
-        {
+        let may_create = match self.samba_may_create(caller) {
+            // The kernel keeps `O_CREAT` to itself if the file is there.
+            None => self.ask(Inquiry::MayCreate { thread: caller.thread }, DESCRIPTORS_KNOWN_WITHIN).await,
+            said => said,
+        };
+        if may_create != Some(false) {
             return Ok(());
         }
         let mut refused = self.0.guard.refused.lock();

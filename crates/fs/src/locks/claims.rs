@@ -11,13 +11,13 @@
 //!
 //! So while `cp` has `solver` open on one node, starting it on another locks it, hears of that claim, unlocks it and fails.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use hawser_model::NodeId;
+use hawser_model::{Level, NodeId};
 use hawser_site::{Family, Fence, Lock, Mode, Site, View};
 use hawser_tree::{At, Ino};
 use parking_lot::Mutex;
@@ -25,8 +25,8 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle as Runtime;
 use tokio::time::Instant;
 
-use crate::callers::process::Process;
 use crate::locks::lost::Program;
+use crate::samba::share_modes::ShareMode;
 use crate::{Access, Caller, Errno, FileSystem, Result};
 
 /// The kernel tells of a handle's end only after its program has gone on.
@@ -50,44 +50,47 @@ pub type AskForUses =
 pub enum Use {
     /// It is a program that runs.
     Run,
-    /// It is open for writing, but not by Samba.
+    /// It is open for writing.
     Write,
-    /// Samba has it open for reading, or for something other than its bytes.
+    /// A client of Samba's has it open. Only this much is said of that below [`Level::SAMBA_MODULE`].
     SambaRead,
-    /// Samba has it open for writing.
+    /// Likewise, for writing.
     SambaWrite,
-    /// Samba is deleting, renaming or replacing it, or replacing one of its streams.
+    /// Likewise, for deleting.
     SambaRemove,
     /// Not in use. It keeps its place in the format.
     NfsWrite,
+    /// A client of Samba's has it open like this.
+    Share(ShareMode),
 }
 
 impl Use {
-    pub(crate) fn of(access: Access, process: Option<Process>) -> Option<Self> {
-        match (access.write || access.truncate, process.is_some_and(Process::is_samba)) {
-            _ if access.execute => Some(Self::Run),
-            (true, true) => Some(Self::SambaWrite),
-            (true, false) => Some(Self::Write),
-            (false, true) => Some(Self::SambaRead),
-            (false, false) => None,
+    pub(crate) fn of(access: Access) -> Option<Self> {
+        if access.execute {
+            Some(Self::Run)
+        } else {
+            (access.write || access.truncate).then_some(Self::Write)
         }
     }
 
-    /// Samba applies share modes among its own clients, and tells the mount nothing of them. So towards
-    /// another node's Samba each open counts as the usual kind, which lets others only read.
+    /// Samba applies share modes among its own clients.
     fn is_kept_out_by(self, held: Self, on_another_node: bool) -> bool {
         match (self, held) {
-            (Self::Run, Self::Write | Self::SambaWrite) | (Self::Write | Self::SambaWrite, Self::Run) => true,
-            _ => on_another_node && self.is_sambas_change() && held.is_sambas(),
+            (Self::Run, Self::Write | Self::SambaWrite) | (Self::Write, Self::Run) => true,
+            (Self::Share(wanted), Self::Share(held)) => on_another_node && wanted.excludes(held),
+            (Self::Share(wanted), Self::SambaRead | Self::SambaWrite | Self::SambaRemove) => {
+                wanted.changes() && !wanted.is_on_directory()
+            }
+            _ => false,
         }
     }
 
-    fn is_sambas(self) -> bool {
-        self == Self::SambaRead || self.is_sambas_change()
-    }
-
-    fn is_sambas_change(self) -> bool {
-        matches!(self, Self::SambaWrite | Self::SambaRemove)
+    /// As a node is told of it that may not know share modes.
+    fn at(self, level: Level) -> Self {
+        match self {
+            Self::Share(_) if level < Level::SAMBA_MODULE => Self::SambaRead,
+            _ => self,
+        }
     }
 }
 
@@ -95,8 +98,6 @@ impl Use {
 #[derive(Default)]
 pub(crate) struct Claims {
     table: Arc<Mutex<Table>>,
-    /// The Samba clients that have begun to save a stream, and of which file, latest first.
-    pub stream_writers: Mutex<VecDeque<(Option<Process>, Ino)>>,
     has_served_samba: AtomicBool,
     /// Whether every node has heard of this one's latest lock on the root. Held while that is taken.
     is_samba_announced: tokio::sync::Mutex<bool>,
@@ -109,9 +110,6 @@ struct Table {
     lost: HashMap<u64, (Program, Ino)>,
     /// Those that are lost whenever it is given up.
     fenced: HashMap<u64, (Fence, (Program, Ino))>,
-    /// The Samba processes that are trying to open a file for writing. Each has an `O_PATH` descriptor of it
-    /// already, and if that counted, two on different nodes would keep each other out.
-    applying: HashMap<u64, (u32, Ino)>,
     last_id: u64,
 }
 
@@ -139,12 +137,6 @@ impl Claims {
         claim
     }
 
-    fn record_application(&self, file: Ino, by: Program) -> Claim {
-        let claim = self.next(file);
-        self.table.lock().applying.insert(claim.id, (by.id, file));
-        claim
-    }
-
     fn next(&self, file: Ino) -> Claim {
         let mut table = self.table.lock();
         table.last_id += 1;
@@ -165,7 +157,8 @@ impl Claims {
     fn lose_sambas_writers(&self) {
         let Table { held, lost, .. } = &mut *self.table.lock();
         for (file, claims) in held {
-            let writers = claims.iter().filter(|(_, (held, _))| *held == Use::SambaWrite);
+            let writers =
+                claims.iter().filter(|(_, (held, _))| matches!(held, Use::Share(mode) if mode.writes()));
             lost.extend(writers.map(|(id, (_, by))| (*id, (*by, *file))));
         }
     }
@@ -176,7 +169,6 @@ impl Drop for Claim {
         let (file, id, mut table) = (self.file, self.id, self.table.lock());
         table.lost.remove(&id);
         table.fenced.remove(&id);
-        table.applying.remove(&id);
         if table.held.get_mut(&file).is_some_and(|all| all.remove(&id).is_some() && all.is_empty()) {
             table.held.remove(&file);
         }
@@ -207,21 +199,15 @@ impl FileSystem {
         if self.0.claims.uses_of(file).is_empty() && may_be_new(self.0.site.view()) {
             drop(self.0.creating.write().await);
         }
-        let merged = self.0.site.view().tree().numbers_of(file).into_iter().filter(|other| *other != file);
-        let mut uses = Vec::new();
-        for number in merged.chain([file]) {
-            let is_applying =
-                |pid| self.0.claims.table.lock().applying.values().any(|it| *it == (pid, number));
-            let is_open = self.clients_with_open(number).await.iter().any(|it| !is_applying(it.pid()));
-            uses.extend(self.0.claims.uses_of(number).into_iter().chain(is_open.then_some(Use::SambaRead)));
-        }
-        uses
+        let rows = self.0.site.view();
+        let merged = rows.tree().numbers_of(file).into_iter().filter(|other| *other != file);
+        let uses = merged.chain([file]).flat_map(|number| self.0.claims.uses_of(number));
+        uses.map(|held| held.at(rows.tree().level())).collect()
     }
 
     /// The files that are open for writing on this node.
     pub fn open_for_writing(&self) -> Vec<Ino> {
-        let (table, writes) =
-            (self.0.claims.table.lock(), |(held, _): &(Use, _)| matches!(held, Use::Write | Use::SambaWrite));
+        let (table, writes) = (self.0.claims.table.lock(), |(held, _): &(Use, _)| *held == Use::Write);
         table.held.iter().filter(|(_, claims)| claims.values().any(writes)).map(|(file, _)| *file).collect()
     }
 
@@ -230,17 +216,37 @@ impl FileSystem {
         self.claim(file, Use::Write, Program::node(0)).await.ok()
     }
 
-    /// Call it before whatever is `at` a name leaves that.
-    pub(crate) async fn claim_for_removal(&self, caller: Caller, at: &At) -> Result<Option<Claim>> {
+    /// Call it before whatever is `at` a name leaves that. The handle that has asked for a delete may have been closed long ago.
+    pub(crate) async fn claim_for_removal(
+        &self,
+        caller: Caller,
+        at: &At,
+        mode: ShareMode,
+    ) -> Result<Option<Claim>> {
         let item = self.is_samba(caller).then(|| self.0.site.view().lookup(at.dir, &at.name).ok());
         let Some(file) = item.flatten().filter(|item| !item.body.is_directory()) else { return Ok(None) };
-        self.claim(file.ino, Use::SambaRemove, caller.into()).await.map(Some)
+        self.claim(file.ino, Use::Share(mode), caller.into()).await.map(Some)
+    }
+
+    /// Likewise for both names of a rename.
+    pub(crate) async fn claim_for_rename(
+        &self,
+        caller: Caller,
+        from: &At,
+        to: &At,
+    ) -> Result<[Option<Claim>; 2]> {
+        let moved = self.claim_for_removal(caller, from, ShareMode::REMOVAL).await?;
+        let respells =
+            from.dir == to.dir && self.0.site.view().tree().genesis().names.same(&from.name, &to.name);
+        Ok([
+            moved,
+            if respells { None } else { self.claim_for_removal(caller, to, ShareMode::REPLACEMENT).await? },
+        ])
     }
 
     /// Fails with `ETXTBSY` if a conflicting claim outlasts the wait for its release.
     pub(crate) async fn claim(&self, file: Ino, wanted: Use, by: Program) -> Result<Claim> {
         let (mut first_refusal, mut pause) = (None, FIRST_PAUSE);
-        let _applying = (wanted == Use::SambaWrite).then(|| self.0.claims.record_application(file, by));
         loop {
             let tried_at = Instant::now();
             let patience = match self.try_claim(file, wanted, by).await {
@@ -262,13 +268,15 @@ impl FileSystem {
 
     async fn try_claim(&self, file: Ino, wanted: Use, by: Program) -> Result<Claim, Obstacle> {
         let site = &self.0.site;
-        self.announce_if_samba(wanted).await;
+        if let Use::Share(_) = wanted {
+            self.announce_samba().await;
+        }
         let mut claim = self.0.claims.record(file, wanted, by);
         if self.0.claims.uses_of(file).into_iter().any(|held| wanted.is_kept_out_by(held, false)) {
             return Err(Obstacle::Conflict);
         }
         claim.locked_at = (wanted == Use::Run).then(|| (site.clone(), Runtime::current()));
-        if !self.has_neighbours() || wanted == Use::SambaRead {
+        if !self.has_neighbours() {
             return Ok(claim);
         }
         if wanted == Use::Run {
@@ -283,11 +291,14 @@ impl FileSystem {
         if wanted.is_kept_out_by(Use::Run, true) && site.is_locked_elsewhere(file, Family::Running) {
             return Err(Obstacle::Conflict);
         }
-        if wanted.is_sambas_change() && self.is_samba_served_elsewhere() {
+        if let Use::Share(mode) = wanted
+            && self.is_samba_served_elsewhere()
+        {
             let answered = self.ask_others(file, wanted).await?;
             let mut silent = site.view().nodes_holding(Ino::ROOT, Family::Running);
             silent.retain(|node| !answered.contains(node));
-            if silent != [site.node()] {
+            // A reader harms nobody, and does not wait for a silent node to be given up.
+            if mode.changes() && silent != [site.node()] {
                 return Err(Obstacle::Silence);
             }
         }
@@ -329,10 +340,7 @@ impl FileSystem {
     }
 
     /// Call it before a claim is recorded, so that other nodes' Samba servers ask this node.
-    pub(crate) async fn announce_if_samba(&self, wanted: Use) {
-        if !wanted.is_sambas() {
-            return;
-        }
+    pub(crate) async fn announce_samba(&self) {
         let mut is_announced = self.0.claims.is_samba_announced.lock().await;
         *is_announced &= self.is_known_to_serve_samba();
         if !*is_announced {

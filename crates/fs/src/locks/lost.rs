@@ -83,13 +83,13 @@ impl FileSystem {
         if let Call::Create { at, .. } = &call {
             self.forget_lost_name(by, at);
         }
-        let (site, call, found) = (&self.0.site, &call, &found);
+        let (site, call, found, uid) = (&self.0.site, &call, &found, self.author_of(by));
         let attempt = |fence| async move {
             // The node may have been given up since the kernel looked the names up.
             self.take_up_rewrites().await;
             match found.clone() {
-                Some(found) => site.move_fenced(fence, by.uid, call.clone(), found).await,
-                None => site.call_fenced(fence, by.uid, call.clone(), Cargo::default()).await,
+                Some(found) => site.move_fenced(fence, uid, call.clone(), found).await,
+                None => site.call_fenced(fence, uid, call.clone(), Cargo::default()).await,
             }
         };
         self.fenced(|| self.is_stopped([by], None), attempt).await

@@ -20,6 +20,7 @@ use crate::locks::claims::Use;
 use crate::locks::lost::Maker;
 use crate::open::opening::Way;
 use crate::open::progress::Change;
+use crate::samba::share_modes::ShareMode;
 use crate::{Access, Caller, Edit, Errno, FileSystem, Metadata, Opened, Result};
 
 /// About what a new name adds to the metadata.
@@ -124,10 +125,7 @@ impl FileSystem {
         access: Access,
     ) -> Result<Opened> {
         let (site, process) = (&self.0.site, self.0.threads.process_of(caller.thread));
-        let wanted = Use::of(access, process);
-        if let Some(wanted) = wanted {
-            self.announce_if_samba(wanted).await;
-        }
+        let wanted = Use::of(access);
         let _creating = self.0.creating.read().await;
         let before = site.view().position();
         let at = self.at(caller, dir, name)?;
@@ -211,6 +209,7 @@ impl FileSystem {
         held: bool,
     ) -> Result<Item> {
         let site = &self.0.site;
+        self.admit_samba_as_maker(caller)?;
         // A name takes room too, and the reserve is kept for deleting.
         site.admit(caller.uid, NAME_BYTES).await.map_err(Cause::errno)?;
         let mut attrs = Attrs::new(mode, caller.uid, caller.gid);
@@ -249,10 +248,10 @@ impl FileSystem {
     pub async fn unlink(&self, caller: Caller, dir: Ino, name: &[u8]) -> Result<()> {
         let at = self.at(caller, dir, name)?;
         self.check_locks_of(caller.into(), None)?;
-        if !is_lock_name(&at.name) && self.deletes_earlier_version(caller, &at).await {
+        if self.deletes_earlier_version(caller, &at).await? && !is_lock_name(&at.name) {
             return Ok(());
         }
-        let _claim = self.claim_for_removal(caller, &at).await?;
+        let _claim = self.claim_for_removal(caller, &at, ShareMode::REMOVAL).await?;
         self.admit_rewrite_at(caller, &at).await?;
         self.check_removal_by_connection(caller, &at)?;
         if !self.keep_commits(caller, &at).await {
@@ -320,11 +319,7 @@ impl FileSystem {
     ) -> Result<()> {
         let (from, to) = (self.at(caller, from.0, from.1)?, self.at(caller, to.0, to.1)?);
         self.check_sambas_path(caller, &from).await?;
-        let _claims =
-            [self.claim_for_removal(caller, &from).await?, self.claim_for_removal(caller, &to).await?];
-        if crate::samba::long_names::would_strand(&from.name, &to.name) && self.is_samba(caller) {
-            return Err(Errno::NAMETOOLONG);
-        }
+        let _claims = self.claim_for_rename(caller, &from, &to).await?;
         // An exchange is the same either way round, and the tree takes the second name for the one that is saved.
         let is_reversed = mode == RenameMode::Exchange
             && !self.has_just_closed(caller, &from)

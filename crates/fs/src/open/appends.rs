@@ -87,17 +87,6 @@ impl WriteCall {
     }
 }
 
-impl Handle {
-    /// Windows appends by writing at the size that it was told. Through a handle that cannot read, that has no other meaning.
-    async fn is_appending_for_windows(&self, offset: u64) -> bool {
-        let has_only_appended = !self.knows_content.load(Ordering::Relaxed) && !self.access.truncate;
-        if self.of_samba().is_none() || self.access.read || !has_only_appended || offset == 0 {
-            return false;
-        }
-        offset == self.file.state.lock().await.size()
-    }
-}
-
 impl FileSystem {
     /// Like [`Self::edit`], for one request of a program's write, which the kernel has put at `offset`.
     /// With `syncs`, the write is to be durable when its call returns.
@@ -180,7 +169,7 @@ impl FileSystem {
         let write: Option<WriteCall> =
             hawser_site::blocking(move || shared.inquire(Inquiry::WriteCall { thread })).await;
         write.is_some_and(|write| write.flags & libc::RWF_APPEND as u64 != 0)
-            || self.0.threads.was_samba(thread)
+            || self.0.threads.process_of(thread).is_some_and(|it| it.is_samba())
     }
 
     /// Saves a request that may be the last of its call, and keeps the other nodes out in case it is not.

@@ -102,10 +102,7 @@ impl FileSystem {
     /// Like [`Self::close`], for a `thread` that waits for the answer. If it [means](crate::open::duplicates) the close, no release is needed.
     pub(crate) async fn close_by(&self, thread: Option<u32>, handle: HandleId, owner: u64) -> Result<()> {
         let handle = self.0.handles.get(handle)?;
-        // Samba's children close all that they have inherited, which says nothing of the client.
-        if handle.of_samba().zip(thread).is_none_or(|((client, _), thread)| client.has_thread(thread)) {
-            self.close_document(&handle);
-        }
+        self.close_document(&handle);
         handle.closed_since_lock.store(true, Ordering::Relaxed);
         thread.into_iter().for_each(|thread| handle.file.note_other_call(thread));
         let saved = self.save_writes_of(&handle, thread).await;

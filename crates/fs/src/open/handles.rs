@@ -16,6 +16,7 @@ use crate::locks::lost::Program;
 use crate::open::appends::Habit;
 use crate::open::file::{OpenFile, State, Unsaved};
 use crate::open::read_ahead::Run;
+use crate::samba::opens::Descriptor;
 use crate::sqlite::Backoff;
 use crate::{Errno, Metadata, Result};
 
@@ -64,6 +65,8 @@ pub(crate) struct Handle {
     pub access: Access,
     pub claim: Mutex<Option<Claim>>,
     pub process: Option<Process>,
+    /// Set if Samba has opened it for a client.
+    pub samba: Option<Descriptor>,
     /// The thread that opened it.
     pub thread: u32,
     /// Who last wrote through it. It may have been handed on to any number of processes.
@@ -93,7 +96,7 @@ pub(crate) struct Handle {
     pub closed_since_lock: AtomicBool,
     pub habit: Mutex<Habit>,
     /// It has read or replaced the file, and so knows what is before the bytes that it appends.
-    pub(super) knows_content: AtomicBool,
+    pub knows_content: AtomicBool,
     /// SQLite has locked it as a database.
     pub locks_database: AtomicBool,
     pub backoff: Mutex<Backoff>,

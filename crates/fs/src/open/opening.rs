@@ -54,8 +54,9 @@ impl FileSystem {
         if process.is_some_and(Process::is_nfs_server) {
             self.admit_workstations(caller, ino, rights)?;
         }
+        self.admit_samba_to(caller, ino, access).await?;
         self.refuse_if_open_elsewhere(caller, &rows, ino, access).await?;
-        let claim = match Use::of(access, process) {
+        let claim = match Use::of(access) {
             Some(wanted) => Some(self.claim(ino, wanted, Program::of(caller.uid, process)).await?),
             None => None,
         };
@@ -140,7 +141,6 @@ impl FileSystem {
         *handle.claim.lock() = claim;
         let unchanged = unchanged && !self.may_resume(&handle);
         if access.truncate {
-            self.forget_broken_off(&handle);
             for emptier in [&handle].into_iter().chain(&originals) {
                 self.stage(emptier, &mut state, &Edit::Truncate(0)).expect("a truncation needs no room");
             }
@@ -209,6 +209,7 @@ impl FileSystem {
             thread: caller.thread,
             access,
             process,
+            samba: self.samba_descriptor(caller, id, file.ino),
             writer: Mutex::new(Program::of(caller.uid, process)),
             by_real_name: !by_conflict_name,
             basis: Mutex::new(basis),

@@ -54,7 +54,7 @@ impl FileSystem {
         let (site, handle) = (&self.0.site, self.0.handles.get(handle)?);
         let rows = site.fresh().await;
         self.note_read(&handle, offset..offset.saturating_add(len as u64), is_for_cache).await;
-        self.forget_broken_off(&handle);
+        self.forget_broken_saves(&handle).await;
         loop {
             let mut state = handle.file.state.lock().await;
             if let Some(index) = &state.index {

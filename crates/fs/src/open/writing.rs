@@ -43,10 +43,10 @@ impl FileSystem {
     /// Stages a change to the file's bytes. `drop_set_id` is as in [`crate::Access`].
     pub async fn edit(&self, handle: HandleId, edit: Edit, drop_set_id: bool) -> Result<()> {
         let handle = self.0.handles.get(handle)?;
-        if handle.of_samba().is_some() && !handle.has_written.load(Ordering::Relaxed) {
-            Box::pin(self.resume_broken_off(&handle, &edit, drop_set_id)).await?;
+        match &handle.samba {
+            Some(samba) => Box::pin(self.edit_for_samba(&handle, samba, edit, drop_set_id)).await,
+            None => self.edit_as_it_is(&handle, edit, drop_set_id).await,
         }
-        self.edit_as_it_is(&handle, edit, drop_set_id).await
     }
 
     /// Like [`Self::edit`], whatever the program takes the file to have.

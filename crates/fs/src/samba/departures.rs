@@ -1,45 +1,84 @@
-//! Files that Samba closes for a client which has not closed them.
+//! How a client's handle ends.
 //!
-//! Invariant: such a close finishes nothing. What was written meets the fate that it would if the node had stopped.
-//!
-//! Samba acts as the user for whatever a client asks, and as root when it clears up after a session or a share. An `smbd` that
-//! ends has given up its connection by then, which also tells if the user is root, or the process was killed.
+//! Invariant: only the client's own close finishes what it has written. Samba also closes the files of a client that has gone,
+//! the kernel those of a Samba that is killed, and Samba's children all that they have inherited.
+//! What was written through a handle that is dropped meets the fate that it would if the node had stopped.
 
-use crate::callers::connections::Socket;
-use crate::callers::inquiry::Inquiry;
-use crate::callers::process::Process;
+use hawser_model::Content;
+
+use super::opens::ClientOpen;
 use crate::open::file::State;
 use crate::open::handles::Handle;
 use crate::open::progress::Change;
 use crate::open::save::Occasion;
-use crate::{Caller, Errno, FileSystem, HandleId};
+use crate::{Errno, FileSystem, HandleId, Result};
+
+/// How a handle has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Word {
+    Closed,
+    Dropped,
+}
+
+/// What a handle had made of a file when that was set aside.
+#[derive(Clone, Copy)]
+pub(super) struct Half {
+    pub content: Content,
+    /// It had emptied the file first.
+    pub began_afresh: bool,
+}
 
 impl FileSystem {
-    /// Finds the connection of a `client` that is new to this node.
-    pub(super) async fn note_connection(&self, client: Process) {
-        if !self.0.documents.lock().connections.contains_key(&client) {
-            let connection = self.connection_of(client, None).await.flatten();
-            self.0.documents.lock().connections.insert(client, connection);
+    /// Only the first word counts.
+    pub(super) async fn end_open(&self, open: &ClientOpen, word: Word) {
+        let descriptors = open.descriptors.lock().clone();
+        for id in descriptors {
+            self.end_descriptor(id, word).await;
         }
     }
 
-    /// Call it before a close or an unlock, either of which would pass for a program's word that its writes are whole.
-    pub(crate) async fn break_off_if_client_has_left(&self, caller: Caller, id: HandleId) {
+    async fn end_descriptor(&self, id: HandleId, word: Word) {
         let Ok(handle) = self.0.handles.get(id) else { return };
-        // Samba's children close all that they have inherited.
-        let Some((client, _)) =
-            handle.of_samba().filter(|(it, _)| handle.may_have_written() && it.has_thread(caller.thread))
-        else {
-            return;
+        let Some(samba) = &handle.samba else { return };
+        let end = async || {
+            if word == Word::Dropped && handle.may_have_written() {
+                let _breaking_off = self.0.attempts.breaking_off.read().await;
+                let half = self.break_off(&handle).await;
+                self.note_dropped(&handle, samba, half).await;
+            }
+            word
         };
-        let file = &handle.file;
-        let has_changed = file.state.lock().await.progress.has_changed(id);
-        if !has_changed || !(caller.uid == 0 && handle.uid != 0 || self.has_lost_connection(client).await) {
-            return;
+        samba.word.get_or_init(end).await;
+    }
+
+    /// The kernel says that `thread` closes a descriptor. See [`Self::close_by`].
+    pub(crate) async fn close_descriptor(&self, thread: u32, id: HandleId, owner: u64) -> Result<()> {
+        let handle = self.0.handles.get(id)?;
+        let Some(samba) = &handle.samba else { return self.close_by(Some(thread), id, owner).await };
+        if samba.word.get() != Some(&Word::Closed) || thread != samba.open.by.id {
+            return Ok(());
+        }
+        self.refuse_if_in_doubt(&handle, samba).await;
+        self.close_by(Some(thread), id, owner).await?;
+        self.note_finished(samba).await;
+        Ok(())
+    }
+
+    /// The kernel says that the last has gone, perhaps before the node has heard that Samba has. See [`Self::release`].
+    pub(crate) async fn release_descriptor(&self, id: HandleId) -> Result<()> {
+        self.end_descriptor(id, Word::Dropped).await;
+        self.release(id).await
+    }
+
+    /// The program has gone without closing `handle`. Returns the half of a save that this sets aside, if any.
+    async fn break_off(&self, handle: &Handle) -> Option<Half> {
+        let (file, id) = (&handle.file, handle.id);
+        if !file.state.lock().await.progress.has_changed(id) {
+            return None;
         }
         let (turn, mut state) = (self.turn_to_save(file).await, file.state.lock().await);
-        if !self.leaves_half(&handle, &state) {
-            return;
+        if !self.leaves_half(handle, &state) {
+            return None;
         }
         state.progress.set_half_way(id, true);
         let has_only_grown = state.progress.change() == Change::Grown;
@@ -55,13 +94,9 @@ impl FileSystem {
             // Or its going would take the mark away again.
             file.state.lock().await.progress.forget(id);
         }
-        let state = file.state.lock().await;
-        let (at, half) = (self.0.site.view().tree().locate(state.item.ino), state.base());
-        drop(state);
-        self.let_go(&handle, &turn).await;
-        if let Some(at) = at.filter(|_| is_saved) {
-            self.note_broken_off(&handle, &at, half, began_afresh).await;
-        }
+        let content = file.state.lock().await.base();
+        self.let_go(handle, &turn).await;
+        is_saved.then_some(Half { content, began_afresh })
     }
 
     fn leaves_half(&self, handle: &Handle, state: &State) -> bool {
@@ -77,15 +112,5 @@ impl FileSystem {
             && state.database.is_none()
             && !is_shared
             && !handle.file.is_unlinked(&self.0.site, state)
-    }
-
-    async fn has_lost_connection(&self, client: Process) -> bool {
-        let known = self.0.documents.lock().connections.get(&client).copied().flatten();
-        known.is_some() && self.connection_of(client, known).await == Some(None)
-    }
-
-    async fn connection_of(&self, client: Process, known: Option<Socket>) -> Option<Option<Socket>> {
-        let (shared, pid) = (self.0.clone(), client.pid());
-        hawser_site::blocking(move || shared.inquire(Inquiry::Connection { pid, known })).await
     }
 }

@@ -1,125 +1,281 @@
-//! A client that comes back, and goes on with a save that was [broken off](super::departures) when it left.
+//! A client that comes back after its save was broken off, opens the file anew, and writes the rest. The old version has the name by then.
 //!
-//! Invariant: a client that has not read the file since writes into its own half, and never into the version that got the name back.
-//! Whether it means to finish the save is a guess, so that version stays as a conflict copy, as the half does.
+//! Invariant: the rest is never written into the old version. It goes into the client's own half if that is all there, and the old version
+//! stays as a conflict copy. Otherwise it is refused, until the client reads the file, empties it or writes all of it.
+//!
+//! The client may come to another node, and this one may have died. So the site has a note of each overwrite, from its first write to its close.
 
-use hawser_model::{Body, Content};
-use hawser_tree::{At, Ino};
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
 
-use crate::callers::connections::Peer;
-use crate::callers::process::Process;
-use crate::error::Cause;
-use crate::open::file::State;
+use hawser_model::{Body, Content, Level, Time, codec};
+use hawser_tree::storage::Key;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::RwLock;
+
+use super::departures::Half;
+use super::opens::Descriptor;
+use super::wire::Machine;
+use crate::error::{Cause, broken};
+use crate::file_system::now;
 use crate::open::handles::Handle;
-use crate::{Edit, FileSystem, Result};
+use crate::open::progress::Change;
+use crate::{Edit, FileSystem, HandleId, Result};
 
 const COPIED_AT_ONCE: u64 = 1 << 20;
+/// No program goes on with a save after so long.
+const NOTES_LAST: Duration = Duration::from_secs(7 * 24 * 3600);
 
-/// An account on one machine, and a file.
-pub(super) type Resumer = (u32, Peer, Ino);
-
-/// A save that was set aside.
-#[derive(Clone, Copy)]
-pub(super) struct BrokenOff {
-    /// The server's process for the lost connection.
-    server: Process,
-    half: Content,
-    /// What got the name back.
-    whole: Content,
+/// An overwrite that has not been closed. Its key is the file's place, the user, and a random number.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Overwrite {
+    machine: Machine,
+    /// Its number on the node where it was made.
+    handle: u64,
+    at: Time,
     began_afresh: bool,
+    /// What has been set aside, and what got the name back. `None` if its writes may have been lost with their node.
+    left: Option<[Content; 2]>,
 }
 
-impl BrokenOff {
-    fn goes_on_with(&self, edit: &Edit) -> bool {
+/// What a client's edit has to do with its [`Overwrite`] that was broken off.
+#[derive(Debug, PartialEq, Eq)]
+enum Bearing {
+    /// It goes by the file as it is now, or leaves nothing of that.
+    None,
+    /// It only makes room. The next edit will tell.
+    Open,
+    /// It is the rest of this half.
+    Resumes(Content),
+    /// It may be the rest, of a half that is not all there. Or nothing tells whether it is.
+    Doubtful,
+}
+
+impl Overwrite {
+    /// `size` is that of the file which the client has now opened. Every open tells it.
+    fn bearing(&self, edit: &Edit, size: u64) -> Bearing {
+        let (half, offset) = (self.left.map(|[half, _]| half), edit.range(size).start);
         match *edit {
-            Edit::Truncate(0) | Edit::Append(_) => false,
+            Edit::Truncate(0) => Bearing::None,
+            Edit::Truncate(to) | Edit::Grow(to) if to >= size => Bearing::Open,
+            Edit::Truncate(_) => Bearing::Doubtful,
             // A save that began by overwriting begins again like that.
-            Edit::Write { offset: 0, .. } => self.began_afresh,
-            // Every open tells the file's length, which is all that an append goes by.
-            Edit::Write { offset, .. } if offset == self.whole.size => {
-                self.began_afresh && offset == self.half.size
-            }
-            _ => self.half.size > 0,
+            _ if offset == 0 && (!self.began_afresh || edit.reach(size) >= size) => Bearing::None,
+            _ if offset == size && half.is_some_and(|half| half.size != size) => Bearing::None,
+            _ => half
+                .filter(|half| (1..=half.size).contains(&offset))
+                .map_or(Bearing::Doubtful, Bearing::Resumes),
         }
     }
+}
+
+/// How far one descriptor has come.
+#[derive(Default)]
+pub(super) struct Attempt {
+    /// Its client is known to have no broken save of the file to go on with.
+    is_clear: bool,
+    /// The file's size before an edit whose bearing is [open](Bearing::Open).
+    size_before: Option<u64>,
+    note: Option<(Vec<u8>, Overwrite)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Attempts {
+    /// The notes, while the fleet is below [`Level::SAMBA_MODULE`].
+    own: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
+    /// Shared by the handles that are being broken off, whose notes are about to change.
+    pub(super) breaking_off: RwLock<()>,
 }
 
 impl FileSystem {
-    /// What `handle` had made of the file `at` that name has just been set aside.
-    pub(super) async fn note_broken_off(&self, handle: &Handle, at: &At, half: Content, began_afresh: bool) {
-        self.0.site.fresh().await;
-        if let Some((item, server)) = self.item_at(at).zip(handle.process)
-            && let Body::File(whole) = item.body
-            && let Some(resumer) = self.resumer(handle, item.ino).filter(|_| whole != half)
-        {
-            self.0
-                .documents
-                .lock()
-                .broken_off
-                .insert(resumer, BrokenOff { server, half, whole, began_afresh });
-        }
-    }
-
-    fn resumer(&self, handle: &Handle, file: Ino) -> Option<Resumer> {
-        let (client, _) = handle.of_samba()?;
-        let connection = self.0.documents.lock().connections.get(&client).copied()??;
-        Some((handle.uid, connection.peer, file))
-    }
-
-    fn broken_off(&self, handle: &Handle) -> Option<BrokenOff> {
-        let resumer = self.resumer(handle, handle.file.ino)?;
-        self.0.documents.lock().broken_off.get(&resumer).copied()
-    }
-
-    /// Whether the client has yet to learn that its save of this file was set aside.
-    pub(crate) fn may_resume(&self, handle: &Handle) -> bool {
-        self.broken_off(handle).is_some()
-    }
-
-    /// From now on the client goes by what the file has.
-    pub(crate) fn forget_broken_off(&self, handle: &Handle) {
-        if let Some(resumer) = self.resumer(handle, handle.file.ino) {
-            self.0.documents.lock().broken_off.remove(&resumer);
-        }
-    }
-
-    /// Call it before a handle's first `edit`. If that goes on with a save that was broken off, the half is written again first.
-    pub(crate) async fn resume_broken_off(
+    /// Call it before an `edit`. If that goes on with a save that was broken off, the half is written again first.
+    pub(super) async fn prepare_attempt(
         &self,
         handle: &Handle,
+        samba: &Descriptor,
         edit: &Edit,
         drop_set_id: bool,
     ) -> Result<()> {
-        // The save may be being broken off at this moment.
-        let turn = handle.file.turn.lock().await;
-        let Some(save) = self.broken_off(handle) else { return Ok(()) };
-        let (rows, mut state) = (self.0.site.fresh().await, handle.file.state.lock().await);
-        state.observe(&self.0.site, &rows);
-        let goes_on = save.goes_on_with(edit) && self.is_as_left(handle, &state, &save);
-        drop((rows, state, turn));
-        if goes_on && let Err(error) = self.write_again(handle, save.half, drop_set_id).await {
-            handle.file.state.lock().await.abandoned.insert(handle.id, error);
-            return Err(error);
+        let (keys, notes): (Vec<_>, Vec<_>) = self.broken_saves(handle, samba).await.into_iter().unzip();
+        let size = handle.file.state.lock().await.base().size;
+        let size = samba.attempt.lock().size_before.unwrap_or(size);
+        let bearing = match notes.iter().max_by_key(|note| note.at) {
+            Some(note) => self.bearing_now(handle, note, note.bearing(edit, size)).await,
+            None => Bearing::None,
+        };
+        match bearing {
+            Bearing::Open => {
+                samba.attempt.lock().size_before = Some(size);
+                return Ok(());
+            }
+            Bearing::Doubtful => return Err(self.refuse_rest(handle).await),
+            Bearing::Resumes(half) => {
+                self.note_overwrite(handle, samba, true).await;
+                if let Err(error) = self.write_again(handle, half, drop_set_id).await {
+                    handle.file.state.lock().await.abandoned.insert(handle.id, error);
+                    return Err(error);
+                }
+            }
+            Bearing::None if Change::by(edit, size) == Change::Rewritten => {
+                self.note_overwrite(handle, samba, matches!(edit, Edit::Truncate(0))).await
+            }
+            Bearing::None => {}
         }
-        self.forget_broken_off(handle);
+        self.clear(samba, keys).await;
         Ok(())
     }
 
-    /// Whether nobody has set about changing the file, or has settled the conflict.
-    fn is_as_left(&self, handle: &Handle, state: &State, save: &BrokenOff) -> bool {
-        let is_rival = |it: &Handle| {
-            it.file.ino == handle.file.ino
-                && it.may_write()
-                && ![handle.process, Some(save.server)].contains(&it.process)
+    /// Call it before a read. From now on the client goes by what the file has.
+    pub(crate) async fn forget_broken_saves(&self, handle: &Handle) {
+        if let Some(samba) = &handle.samba {
+            let keys = self.broken_saves(handle, samba).await.into_iter().map(|(key, _)| key).collect();
+            self.clear(samba, keys).await;
+        }
+    }
+
+    /// Whether the client may have yet to learn that its save of this file was broken off.
+    pub(crate) fn may_resume(&self, handle: &Handle) -> bool {
+        handle.samba.as_ref().is_some_and(|samba| !self.notes_for(handle, samba).is_empty())
+    }
+
+    /// Call it before a close. A new length alone may have been the last step of the broken save.
+    pub(super) async fn refuse_if_in_doubt(&self, handle: &Handle, samba: &Descriptor) {
+        let Some(size) = samba.attempt.lock().size_before else { return };
+        if handle.file.state.lock().await.size() != size {
+            self.refuse_rest(handle).await;
+        }
+    }
+
+    pub(super) async fn note_finished(&self, samba: &Descriptor) {
+        let Some((key, _)) = samba.attempt.lock().note.take() else { return };
+        self.set_note(key, None).await;
+    }
+
+    pub(super) async fn note_dropped(&self, handle: &Handle, samba: &Descriptor, half: Option<Half>) {
+        let Some((key, note)) = samba.attempt.lock().note.take() else { return };
+        let rows = self.0.site.fresh().await;
+        let mut state = handle.file.state.lock().await;
+        state.observe(&self.0.site, &rows);
+        let (whole, has_lost_writes) = (state.base(), state.abandoned.contains_key(&handle.id));
+        drop((state, rows));
+        let note = match half.filter(|half| half.content != whole) {
+            Some(Half { content, began_afresh }) => {
+                Some(Overwrite { at: now(), began_afresh, left: Some([content, whole]), ..note })
+            }
+            None => (has_lost_writes && half.is_none()).then_some(note),
         };
-        let rows = self.0.site.view();
+        self.set_note(key, note).await;
+    }
+
+    pub(super) async fn forget_old_saves(&self) {
+        let oldest = Time::from(SystemTime::now() - NOTES_LAST);
+        for (key, _) in self.notes(&[]).into_iter().filter(|(_, note)| note.at < oldest) {
+            self.set_note(key, None).await;
+        }
+    }
+
+    async fn refuse_rest(&self, handle: &Handle) -> crate::Errno {
+        let error = broken(
+            "a client of Samba's may be going on with a save that was broken off, and must save the whole file again",
+        );
+        let mut state = handle.file.state.lock().await;
+        if handle.has_staged(&state) {
+            state.abandoned.insert(handle.id, error);
+        }
+        error
+    }
+
+    /// What is left of a `bearing`, given what has become of the file and of the half since.
+    async fn bearing_now(&self, handle: &Handle, note: &Overwrite, bearing: Bearing) -> Bearing {
+        let Some([half, whole]) = note.left.filter(|_| bearing != Bearing::None) else { return bearing };
+        let (rows, mut state) = (self.0.site.fresh().await, handle.file.state.lock().await);
+        state.observe(&self.0.site, &rows);
         let view = rows.tree();
         let copies = view.locate(state.item.ino).and_then(|at| view.copies_of(at.dir, &at.name).ok());
-        let has_copy = copies.iter().flatten().any(|(_, copy)| copy.body == Body::File(save.half));
-        state.unsaved.is_none()
-            && state.base() == save.whole
-            && (has_copy || save.half.size == 0)
-            && self.0.handles.those(is_rival).is_empty()
+        let has_copy = copies.iter().flatten().any(|(_, copy)| copy.body == Body::File(half));
+        let is_rival = |it: &Handle| {
+            let has_ended = it.samba.as_ref().is_some_and(|samba| samba.word.initialized());
+            it.file.ino == handle.file.ino && it.may_write() && it.process != handle.process && !has_ended
+        };
+        let is_as_left =
+            state.unsaved.is_none() && state.base() == whole && self.0.handles.those(is_rival).is_empty();
+        match bearing {
+            // Somebody has settled the conflict.
+            _ if !has_copy && half.size > 0 => Bearing::None,
+            Bearing::Resumes(_) if !is_as_left => Bearing::Doubtful,
+            _ => bearing,
+        }
+    }
+
+    /// This client's overwrites of the file that no handle is making any more.
+    async fn broken_saves(&self, handle: &Handle, samba: &Descriptor) -> Vec<(Vec<u8>, Overwrite)> {
+        if samba.attempt.lock().is_clear {
+            return Vec::new();
+        }
+        self.0.site.fresh().await;
+        if self.notes_for(handle, samba).is_empty() {
+            return Vec::new();
+        }
+        drop(self.0.attempts.breaking_off.write().await);
+        let is_under_way = |(key, note): &(Vec<u8>, Overwrite)| {
+            let has_it = |it: &Descriptor| it.attempt.lock().note.as_ref().is_some_and(|(own, _)| own == key);
+            self.0.handles.get(HandleId(note.handle)).is_ok_and(|it| it.samba.as_ref().is_some_and(has_it))
+        };
+        self.notes_for(handle, samba).into_iter().filter(|note| !is_under_way(note)).collect()
+    }
+
+    async fn clear(&self, samba: &Descriptor, broken_saves: Vec<Vec<u8>>) {
+        for key in broken_saves {
+            self.set_note(key, None).await;
+        }
+        let mut attempt = samba.attempt.lock();
+        (attempt.is_clear, attempt.size_before) = (true, None);
+    }
+
+    async fn note_overwrite(&self, handle: &Handle, samba: &Descriptor, began_afresh: bool) {
+        let is_new = samba.attempt.lock().note.is_none();
+        let Some(prefix) = is_new.then(|| self.key_prefix(handle, samba)).flatten() else { return };
+        let key = prefix.number(rand::random()).as_ref().to_vec();
+        let note = Overwrite {
+            machine: samba.open.machine,
+            handle: handle.id.0,
+            at: now(),
+            began_afresh,
+            left: None,
+        };
+        samba.attempt.lock().note = Some((key.clone(), note));
+        self.set_note(key, Some(note)).await;
+    }
+
+    fn key_prefix(&self, handle: &Handle, samba: &Descriptor) -> Option<Key> {
+        let rows = self.0.site.view();
+        let at = rows.tree().locate(handle.file.ino)?;
+        let name = rows.tree().genesis().names.key(at.name.as_bytes());
+        Some(Key::new().number(at.dir.0).bytes(&name).bytes(b"/").number(samba.open.by.uid.into()))
+    }
+
+    fn notes_for(&self, handle: &Handle, samba: &Descriptor) -> Vec<(Vec<u8>, Overwrite)> {
+        let mut notes = self.key_prefix(handle, samba).map(|it| self.notes(it.as_ref())).unwrap_or_default();
+        notes.retain(|(_, note)| note.machine.may_be(samba.open.machine));
+        notes
+    }
+
+    fn notes(&self, prefix: &[u8]) -> Vec<(Vec<u8>, Overwrite)> {
+        let (mut notes, own) = (self.0.site.view().samba_notes(prefix), self.0.attempts.own.lock());
+        let own = own.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix));
+        notes.extend(own.map(|(key, note)| (key.clone(), note.clone())));
+        notes.into_iter().filter_map(|(key, note)| Some((key, codec::decode(&note).ok()?))).collect()
+    }
+
+    async fn set_note(&self, key: Vec<u8>, note: Option<Overwrite>) {
+        let (site, note) = (&self.0.site, note.as_ref().map(codec::encode));
+        self.0.attempts.own.lock().remove(&key);
+        if site.view().tree().level() >= Level::SAMBA_MODULE {
+            site.set_samba_note(key, note).await;
+        } else {
+            self.0.attempts.own.lock().extend(note.map(|note| (key, note)));
+        }
     }
 
     async fn write_again(&self, handle: &Handle, half: Content, drop_set_id: bool) -> Result<()> {

@@ -9,7 +9,7 @@ use hawser_model::codec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{ANOTHER_VERSION, Request, Response, frame, with_short_path};
+use super::{ANOTHER_VERSION, Request, Response, SOCKET, frame};
 use crate::error::{Error, at};
 
 /// One request to a running node.
@@ -18,10 +18,12 @@ pub struct Client(UnixStream);
 impl Client {
     /// Sends `request` to the node in the data directory `dir`.
     pub fn ask(dir: &Path, request: &Request) -> Result<Self, Error> {
-        let mut stream = with_short_path(dir, UnixStream::connect).map_err(|error| match error.kind() {
-            ErrorKind::NotFound if !crate::home::is_prepared(dir) => Error::NotPrepared(dir.to_owned()),
-            ErrorKind::NotFound | ErrorKind::ConnectionRefused => Error::NotRunning(dir.to_owned()),
-            _ => at(dir)(error),
+        let mut stream = hawser_fs::with_short_path(dir, SOCKET, UnixStream::connect).map_err(|error| {
+            match error.kind() {
+                ErrorKind::NotFound if !crate::home::is_prepared(dir) => Error::NotPrepared(dir.to_owned()),
+                ErrorKind::NotFound | ErrorKind::ConnectionRefused => Error::NotRunning(dir.to_owned()),
+                _ => at(dir)(error),
+            }
         })?;
         stream.write_all(&frame(request)).map_err(Error::NoAnswer)?;
         Ok(Self(stream))

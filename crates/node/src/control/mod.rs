@@ -12,16 +12,12 @@ mod rescue;
 mod socket;
 mod verify;
 
-use std::fs::File;
-use std::io;
-use std::os::fd::AsRawFd;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use hawser_model::{Name, SiteName, codec};
 use hawser_sitelog::RecoveryPlan;
 use hawser_wan::Goal;
-use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use answer::serving;
@@ -245,11 +241,4 @@ pub enum Response {
 fn frame(message: &impl Serialize) -> Vec<u8> {
     let record = codec::encode(message);
     [&(record.len() as u32).to_be_bytes()[..], &record].concat()
-}
-
-/// Calls `act` with a path to the socket in `dir` that fits a socket address, which holds only 107 bytes.
-fn with_short_path<T>(dir: &Path, act: impl FnOnce(PathBuf) -> io::Result<T>) -> io::Result<T> {
-    let dir =
-        File::from(rustix::fs::open(dir, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?);
-    act(format!("/proc/self/fd/{}/{SOCKET}", dir.as_raw_fd()).into())
 }

@@ -17,7 +17,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::{JoinSet, block_in_place};
 
-use super::{Request, Response, SOCKET, answer, bundle, frame, import, with_short_path};
+use super::{Request, Response, SOCKET, answer, bundle, frame, import};
 use crate::access::Caller;
 use crate::error::{Error, at};
 use crate::serve::Starting;
@@ -40,7 +40,7 @@ impl Socket {
     pub(crate) fn bind(dir: &Path) -> Result<Self, Error> {
         let path = dir.join(SOCKET);
         let _ = fs::remove_file(&path);
-        let listener = with_short_path(dir, UnixListener::bind).map_err(at(&path))?;
+        let listener = hawser_fs::with_short_path(dir, SOCKET, UnixListener::bind).map_err(at(&path))?;
         fs::set_permissions(&path, Permissions::from_mode(0o666)).map_err(at(&path))?;
         Ok(Self { listener, path })
     }

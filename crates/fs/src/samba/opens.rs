@@ -1,0 +1,115 @@
+//! A client's handle, and the descriptors that Samba has on the mount for it. One for a stream, or only for deleting, has none.
+//!
+//! Invariant: its [share mode](super::share_modes) is claimed before Samba can change the file, and until it has closed that.
+
+use std::sync::Arc;
+
+use hawser_tree::Ino;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+use super::appends::Appended;
+use super::departures::Word;
+use super::resumptions::Attempt;
+use super::share_modes::ShareMode;
+use super::wire::{Machine, Wish};
+use crate::locks::claims::{Claim, Use};
+use crate::locks::lost::Program;
+use crate::{Access, Caller, FileSystem, HandleId, Result};
+
+/// One handle of a client's.
+pub(crate) struct ClientOpen {
+    pub(super) by: Program,
+    pub(super) machine: Machine,
+    wish: Wish,
+    claim: Mutex<Option<(Ino, ShareMode, Claim)>>,
+    pub(super) descriptors: Mutex<Vec<HandleId>>,
+}
+
+/// What the node keeps for one of Samba's descriptors, beside what it keeps for any program's.
+pub(crate) struct Descriptor {
+    pub(super) open: Arc<ClientOpen>,
+    pub(super) word: OnceCell<Word>,
+    pub(super) attempt: Mutex<Attempt>,
+    pub(super) appended: Mutex<Appended>,
+}
+
+impl ClientOpen {
+    pub(super) fn new(by: Program, machine: Machine, wish: Wish) -> Arc<Self> {
+        Arc::new(Self { by, machine, wish, claim: Mutex::default(), descriptors: Mutex::default() })
+    }
+
+    pub(super) fn give_up_claim(&self) {
+        self.claim.lock().take();
+    }
+
+    fn claimed(&self, file: Ino) -> Option<ShareMode> {
+        self.claim.lock().as_ref().filter(|(claimed, ..)| *claimed == file).map(|(_, mode, _)| *mode)
+    }
+}
+
+impl FileSystem {
+    /// Fails if another node's client is in the way. There is no `file` yet if Samba is to make one.
+    pub(super) async fn allow_open(&self, open: &ClientOpen, file: Option<Ino>) -> Result<()> {
+        self.announce_samba().await;
+        let Some(file) = file else { return Ok(()) };
+        self.claim_mode(open, file, self.mode_of(&open.wish, file)).await
+    }
+
+    /// Samba has opened `file`, with that `access`.
+    pub(super) async fn confirm_open(&self, open: &ClientOpen, file: Ino, access: u32) -> Result<()> {
+        let mode = self.mode_of(&Wish { access, ..open.wish.clone() }, file);
+        self.claim_mode(open, file, mode.when_open()).await
+    }
+
+    fn mode_of(&self, wish: &Wish, file: Ino) -> ShareMode {
+        ShareMode::of(wish, self.0.site.view().stat(file).is_ok_and(|it| it.body.is_directory()))
+    }
+
+    async fn claim_mode(&self, open: &ClientOpen, file: Ino, mode: ShareMode) -> Result<()> {
+        let claim = match open.claimed(file) {
+            Some(claimed) if claimed == mode => return Ok(()),
+            _ if !mode.counts() => None,
+            Some(claimed) if claimed.covers(mode) => {
+                Some(self.0.claims.record(file, Use::Share(mode), open.by))
+            }
+            _ => Some(self.claim(file, Use::Share(mode), open.by).await?),
+        };
+        *open.claim.lock() = claim.map(|claim| (file, mode, claim));
+        Ok(())
+    }
+
+    /// Call it before `file` is opened. Another node may have put that under the name since Samba asked.
+    pub(crate) async fn admit_samba_to(&self, caller: Caller, file: Ino, access: Access) -> Result<()> {
+        match self.samba_open(caller, access.write || access.truncate)? {
+            Some(open) if open.claimed(file).is_none() => self.allow_open(&open, Some(file)).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Call it before anything is made.
+    pub(crate) fn admit_samba_as_maker(&self, caller: Caller) -> Result<()> {
+        self.samba_open(caller, true).map(drop)
+    }
+
+    /// Whether the open that `caller` is in would also make the file, or overwrite it. `None` unless it is Samba.
+    pub(crate) fn samba_may_create(&self, caller: Caller) -> Option<bool> {
+        Some(self.samba_client(caller)?.opening()?.wish.may_create)
+    }
+
+    /// Ties the new handle `id` to the client's, if `caller` is Samba. A file that has just been made is claimed here, before another node can ask.
+    pub(crate) fn samba_descriptor(&self, caller: Caller, id: HandleId, file: Ino) -> Option<Descriptor> {
+        let open = self.samba_client(caller)?.opening()?;
+        let mode = ShareMode::of(&open.wish, false);
+        if open.claimed(file).is_none() && mode.counts() {
+            *open.claim.lock() = Some((file, mode, self.0.claims.record(file, Use::Share(mode), open.by)));
+        }
+        open.descriptors.lock().push(id);
+        Some(Descriptor {
+            open,
+            word: OnceCell::new(),
+            attempt: Mutex::default(),
+            appended: Mutex::default(),
+        })
+    }
+}

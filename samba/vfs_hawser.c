@@ -1,0 +1,432 @@
+// SPDX-License-Identifier: GPL-3.0-or-later
+// Copyright the Hawser developers.
+//
+// Samba's module for a share on Hawser's mount. It goes last in `vfs objects`.
+//
+// Bytes and names go through the mount, as for any program. This tells the node what the mount cannot: who opens a file and how,
+// whether a handle was closed or dropped, and which file a rename or delete is meant for. It decides nothing.
+// Each request is answered before Samba goes on, so the node has it before the calls that it explains.
+// crates/fs/src/samba/wire.rs defines the messages.
+
+#include "includes.h"
+#include "smbd/smbd.h"
+#include "smbd/globals.h"
+#include "auth.h"
+#include "lib/tsocket/tsocket.h"
+#include <endian.h>
+#include <sys/un.h>
+#include <sys/xattr.h>
+
+#define PROTOCOL 1
+// The mount gives the node's data directory as this attribute. The socket is in there.
+#define HOME_XATTR "system.hawser.samba"
+#define SOCKET_NAME "samba.sock"
+#define MAX_TEXT_BYTES 1024
+#define ASK_AGAIN_US 20000
+#define REDIAL_US 100000
+
+enum verb { HELLO = 1, OPEN, OPENED, CLOSED, DROPPED, GONE, MEANS, SPELL, ACTS };
+enum answer { YES, NO, LATER, UNKNOWN, NO_NODE };
+// Flags of OPEN.
+enum { OVERWRITES = 1, MAY_CREATE = 2 };
+
+struct request {
+    uint8_t verb, flags;
+    uint16_t text_bytes;
+    uint32_t user;
+    uint64_t handle, file;
+    uint32_t access, share;
+};
+
+// An open that the node has yet to allow or refuse. It goes with its SMB request.
+struct deferral {
+    struct deferral *prev, *next;
+    struct link *link;
+    struct smbd_smb2_request *owner;
+    uint64_t mid, handle;
+};
+
+// One for each connection to the share.
+struct link {
+    connection_struct *share;
+    int socket;
+    // Waits for the node to go, or for the moment to try it again.
+    void *event;
+    // Handles below `first_handle` were opened on a node that has gone.
+    uint64_t first_handle, next_handle;
+    struct deferral *deferrals;
+};
+
+// One for each of the client's handles.
+struct held {
+    struct link *link;
+    uint64_t handle;
+};
+
+// For whom this process has last spoken. It may have several users, and becomes root for any of them.
+static const struct link *last_link;
+static uid_t last_user;
+
+static void redial_soon(struct link *link);
+
+static struct link *link_of(vfs_handle_struct *vfs) { return vfs->data; }
+
+static uid_t user_of(const struct link *link) { return link->share->session_info->unix_token->uid; }
+
+static void hang_up(struct link *link)
+{
+    TALLOC_FREE(link->event);
+    if (link->socket >= 0) close(link->socket);
+    link->socket = -1;
+    link->first_handle = link->next_handle;
+    if (last_link == link) last_link = NULL;
+}
+
+static bool send_all(int socket, const void *bytes, size_t size)
+{
+    for (const char *rest = bytes; size > 0;) {
+        ssize_t sent = send(socket, rest, size, MSG_NOSIGNAL);
+        if (sent < 0 && errno != EINTR) return false;
+        if (sent > 0) rest += sent, size -= sent;
+    }
+    return true;
+}
+
+static bool receive_all(int socket, void *bytes, size_t size)
+{
+    for (char *rest = bytes; size > 0;) {
+        ssize_t received = recv(socket, rest, size, 0);
+        if (received == 0 || (received < 0 && errno != EINTR)) return false;
+        if (received > 0) rest += received, size -= received;
+    }
+    return true;
+}
+
+// `name`, if it is given, gets the name that comes with the answer. `errno` stays as it is.
+static enum answer ask(struct link *link, struct request it, const char *text, char name[NAME_MAX * 3 + 1])
+{
+    size_t text_bytes = text ? strnlen(text, MAX_TEXT_BYTES) : 0;
+    struct { struct request head; char text[MAX_TEXT_BYTES]; } message = {.head = {
+        it.verb, it.flags, htole16(text_bytes), htole32(user_of(link)), htole64(it.handle), htole64(it.file),
+        htole32(it.access), htole32(it.share)}};
+    struct { uint16_t answer, name_bytes; } reply;
+    int saved_errno = errno;
+    if (link->socket < 0 || (it.handle && it.handle < link->first_handle)) return NO_NODE;
+    if (text) memcpy(message.text, text, text_bytes);
+    bool is_answered = send_all(link->socket, &message, sizeof message.head + text_bytes)
+        && receive_all(link->socket, &reply, sizeof reply)
+        && le16toh(reply.answer) < NO_NODE && le16toh(reply.name_bytes) <= (name ? NAME_MAX * 3 : 0)
+        && (!name || receive_all(link->socket, name, le16toh(reply.name_bytes)));
+    if (!is_answered) redial_soon(link);
+    errno = saved_errno;
+    if (!is_answered) return NO_NODE;
+    if (name) name[le16toh(reply.name_bytes)] = 0;
+    last_link = link, last_user = user_of(link);
+    return le16toh(reply.answer);
+}
+
+// Only root may. A path in a socket's address is short, so this goes by way of a descriptor.
+static int connect_to_node(const char *mount)
+{
+    char home[PATH_MAX] = {0};
+    struct sockaddr_un address = {.sun_family = AF_UNIX};
+    int dir = getxattr(mount, HOME_XATTR, home, sizeof home - 1) > 0 ? open(home, O_PATH | O_DIRECTORY | O_CLOEXEC) : -1;
+    if (dir < 0) return -1;
+    snprintf(address.sun_path, sizeof address.sun_path, "/proc/self/fd/%d/" SOCKET_NAME, dir);
+    int node = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+    if (node >= 0 && connect(node, (struct sockaddr *)&address, sizeof address) != 0) close(node), node = -1;
+    close(dir);
+    return node;
+}
+
+// The node says nothing unasked, so it has gone.
+static void on_hang_up(struct tevent_context *events, struct tevent_fd *event, uint16_t flags, void *link) { redial_soon(link); }
+
+static bool dial(struct link *link)
+{
+    struct smbd_server_connection *server = link->share->sconn;
+    struct GUID machine = server->client ? server->client->global->client_guid : (struct GUID){0};
+    struct request hello = {.verb = HELLO, .flags = PROTOCOL};
+    uint64_t halves[2];
+    memcpy(halves, &machine, sizeof halves);
+    hello.file = halves[0] ^ halves[1];
+    become_root();
+    link->socket = connect_to_node(link->share->connectpath);
+    unbecome_root();
+    char *address = server->remote_address ? tsocket_address_inet_addr_string(server->remote_address, link) : NULL;
+    bool is_welcome = ask(link, hello, address, NULL) == YES;
+    talloc_free(address);
+    if (is_welcome) link->event = tevent_add_fd(server->ev_ctx, link, link->socket, TEVENT_FD_READ, on_hang_up, link);
+    return is_welcome && link->event;
+}
+
+static void on_redial(struct tevent_context *events, struct tevent_timer *timer, struct timeval now, void *data)
+{
+    struct link *link = data;
+    link->event = NULL;
+    // Samba stands in the old mount, and changes its directory only if it takes that for another.
+    if (dial(link)) SAFE_FREE(LastDir);
+    else redial_soon(link);
+}
+
+static void redial_soon(struct link *link)
+{
+    hang_up(link);
+    link->event = tevent_add_timer(link->share->sconn->ev_ctx, link, timeval_current_ofs(0, REDIAL_US), on_redial, link);
+}
+
+static int free_link(struct link *link)
+{
+    hang_up(link);
+    while (link->deferrals) talloc_free(link->deferrals);
+    return 0;
+}
+
+static int hawser_connect(vfs_handle_struct *vfs, const char *service, const char *user)
+{
+    struct link *link = talloc(vfs, struct link);
+    if (!link) return -1;
+    *link = (struct link){.share = vfs->conn, .socket = -1, .next_handle = 1};
+    talloc_set_destructor(link, free_link);
+    vfs->data = link;
+    if (dial(link)) return SMB_VFS_NEXT_CONNECT(vfs, service, user);
+    DBG_ERR("no Hawser node that knows this module answers for %s. See `hawser status` and the node's log\n", vfs->conn->connectpath);
+    hang_up(link);
+    errno = EIO;
+    return -1;
+}
+
+static void tell(struct link *link, enum verb verb, uint64_t handle)
+{
+    if (handle) ask(link, (struct request){.verb = verb, .handle = handle}, NULL, NULL);
+}
+
+static int free_deferral(struct deferral *deferral)
+{
+    DLIST_REMOVE(deferral->link->deferrals, deferral);
+    tell(deferral->link, GONE, deferral->handle);
+    return 0;
+}
+
+static void on_deferred(struct tevent_context *events, struct tevent_timer *timer, struct timeval now, void *data)
+{
+    struct deferral *deferral = data;
+    schedule_deferred_open_message_smb(deferral->owner->xconn, deferral->mid);
+}
+
+// Has Samba serve the client's other requests, and then begin this one again.
+static bool defer(struct link *link, struct smb_request *request, uint64_t handle)
+{
+    struct deferral *deferral = request && request->smb2req ? talloc(request->smb2req, struct deferral) : NULL;
+    if (!deferral) return false;
+    *deferral = (struct deferral){.link = link, .owner = request->smb2req, .mid = request->mid, .handle = handle};
+    // Samba keeps this type to itself. Zeros say that the open may be cancelled.
+    struct deferred_open_record *record = talloc_zero_size(deferral, 256);
+    if (!record || !tevent_add_timer(request->sconn->ev_ctx, deferral, timeval_current_ofs(0, ASK_AGAIN_US), on_deferred, deferral)
+        || !push_deferred_open_message_smb(request, timeval_zero(), (struct file_id){0}, record)) {
+        talloc_free(deferral);
+        return false;
+    }
+    DLIST_ADD(link->deferrals, deferral);
+    talloc_set_destructor(deferral, free_deferral);
+    return true;
+}
+
+// A new number, unless the request has been deferred with one.
+static uint64_t handle_for(struct link *link, struct smb_request *request)
+{
+    for (struct deferral *deferral = request ? link->deferrals : NULL; deferral; deferral = deferral->next) {
+        if (deferral->owner != request->smb2req) continue;
+        uint64_t handle = deferral->handle;
+        deferral->handle = 0;
+        talloc_free(deferral);
+        remove_deferred_open_message_smb(request->xconn, request->mid);
+        return handle;
+    }
+    return link->next_handle++;
+}
+
+// The number of the file, which for a stream is the one that has it. It is 0 if there is none yet.
+static uint64_t file_named(connection_struct *share, const struct smb_filename *name)
+{
+    struct smb_filename base = {.base_name = name->base_name, .flags = name->flags, .twrp = name->twrp};
+    if (!name->stream_name) return VALID_STAT(name->st) ? name->st.st_ex_ino : 0;
+    return SMB_VFS_STAT(share, &base) == 0 ? base.st.st_ex_ino : 0;
+}
+
+static void forget(void *data)
+{
+    struct held *held = data;
+    tell(held->link, GONE, held->handle);
+}
+
+static NTSTATUS status_of(enum answer refusal) { return refusal == NO ? NT_STATUS_SHARING_VIOLATION : NT_STATUS_UNEXPECTED_IO_ERROR; }
+
+static NTSTATUS hawser_create(vfs_handle_struct *vfs, struct smb_request *request, files_struct *dir, struct smb_filename *name,
+    uint32_t access, uint32_t share, uint32_t disposition, uint32_t options, uint32_t attributes, uint32_t oplock,
+    const struct smb2_lease *lease, uint64_t allocation, uint32_t private_flags, struct security_descriptor *rights,
+    struct ea_list *eas, files_struct **result, int *action, const struct smb2_create_blobs *in, struct smb2_create_blobs *out)
+{
+    struct link *link = link_of(vfs);
+    bool overwrites = disposition == FILE_SUPERSEDE || disposition == FILE_OVERWRITE || disposition == FILE_OVERWRITE_IF;
+    struct request it = {.verb = OPEN, .flags = (overwrites ? OVERWRITES : 0) | (disposition == FILE_OPEN ? 0 : MAY_CREATE),
+                         .handle = handle_for(link, request), .access = access, .share = share};
+    // Making a name fails if a file has it, whoever has that open.
+    it.file = disposition == FILE_CREATE && !name->stream_name ? 0 : file_named(vfs->conn, name);
+    enum answer answer;
+    while ((answer = ask(link, it, name->stream_name, NULL)) == LATER) {
+        if (defer(link, request, it.handle)) return NT_STATUS_SHARING_VIOLATION;
+        usleep(ASK_AGAIN_US);
+    }
+    if (answer != YES) return status_of(answer);
+
+    NTSTATUS status = SMB_VFS_NEXT_CREATE_FILE(vfs, request, dir, name, access, share, disposition, options, attributes, oplock,
+                                               lease, allocation, private_flags, rights, eas, result, action, in, out);
+    if (!NT_STATUS_IS_OK(status)) {
+        tell(link, GONE, it.handle);
+        return status;
+    }
+    files_struct *fsp = *result;
+    struct held *held = VFS_ADD_FSP_EXTENSION(vfs, fsp, struct held, forget);
+    if (!held) smb_panic("hawser: out of memory");
+    *held = (struct held){.link = link, .handle = it.handle};
+    // This brings the close to `hawser_sharemode`. The setting `kernel share modes` would too, but not for streams.
+    fsp->fsp_flags.kernel_share_modes_taken = !fsp->fsp_flags.is_directory;
+    // Only now is it known which file has the name, and what "as much access as is allowed" has come to.
+    it.verb = OPENED, it.flags = 0, it.access = fsp->access_mask;
+    it.file = (fsp->base_fsp ? fsp->base_fsp : fsp)->fsp_name->st.st_ex_ino;
+    if ((answer = ask(link, it, NULL, NULL)) == YES) return status;
+    close_file_free(request, result, ERROR_CLOSE);
+    return status_of(answer);
+}
+
+// Samba calls this as a close begins: before it deletes, unlocks, or closes the descriptor.
+// No hook is told why it closes. But only a client's CLOSE and `smbcontrol close-share` set `closing`, and the second
+// first marks the share as gone.
+static int hawser_sharemode(vfs_handle_struct *vfs, files_struct *fsp, uint32_t share, uint32_t access)
+{
+    struct held *held = VFS_FETCH_FSP_EXTENSION(vfs, fsp);
+    bool is_asked = fsp->fsp_flags.closing && fsp->conn->tcon && NT_STATUS_IS_OK(fsp->conn->tcon->status);
+    if (held && !share && !access) tell(held->link, is_asked ? CLOSED : DROPPED, held->handle);
+    return 0;
+}
+
+// Samba passes the path that it remembers, but with it the attributes of the handle that the client has asked through.
+static bool says_what_is_meant(vfs_handle_struct *vfs, const struct smb_filename *name)
+{
+    const SMB_STRUCT_STAT *meant = name->fsp ? &name->fsp->fsp_name->st : &name->st;
+    struct request it = {.verb = MEANS, .file = VALID_STAT(*meant) ? meant->st_ex_ino : 0};
+    if (ask(link_of(vfs), it, NULL, NULL) == YES) return true;
+    errno = EIO;
+    return false;
+}
+
+static int hawser_unlink(vfs_handle_struct *vfs, files_struct *dir, const struct smb_filename *name, int flags)
+{
+    return says_what_is_meant(vfs, name) ? SMB_VFS_NEXT_UNLINKAT(vfs, dir, name, flags) : -1;
+}
+
+#if SMB_VFS_INTERFACE_VERSION >= 50
+static int hawser_rename(vfs_handle_struct *vfs, files_struct *from_dir, const struct smb_filename *from, files_struct *to_dir,
+                         const struct smb_filename *to, const struct vfs_rename_how *how)
+{
+    return says_what_is_meant(vfs, from) ? SMB_VFS_NEXT_RENAMEAT(vfs, from_dir, from, to_dir, to, how) : -1;
+}
+#else
+static int hawser_rename(vfs_handle_struct *vfs, files_struct *from_dir, const struct smb_filename *from, files_struct *to_dir,
+                         const struct smb_filename *to)
+{
+    return says_what_is_meant(vfs, from) ? SMB_VFS_NEXT_RENAMEAT(vfs, from_dir, from, to_dir, to) : -1;
+}
+#endif
+
+// After a lookup has missed, Samba would otherwise read the whole directory for another spelling.
+static NTSTATUS hawser_spell(vfs_handle_struct *vfs, files_struct *dir, const char *name, TALLOC_CTX *memory, char **found)
+{
+    char spelling[NAME_MAX * 3 + 1];
+    SMB_STRUCT_STAT stat;
+    if (SMB_VFS_NEXT_FSTAT(vfs, dir, &stat) != 0) return map_nt_error_from_unix(errno);
+    enum answer answer = ask(link_of(vfs), (struct request){.verb = SPELL, .file = stat.st_ex_ino}, name, spelling);
+    if (answer == NO) return NT_STATUS_OBJECT_NAME_NOT_FOUND;
+    if (answer == UNKNOWN) return NT_STATUS_NOT_SUPPORTED;
+    if (answer != YES) return status_of(answer);
+    *found = talloc_strdup(memory, spelling);
+    return *found ? NT_STATUS_OK : NT_STATUS_NO_MEMORY;
+}
+
+// Before a change that Samba may make as root.
+static void say_who_acts(vfs_handle_struct *vfs)
+{
+    struct link *link = link_of(vfs);
+    if (last_link != link || last_user != user_of(link)) ask(link, (struct request){.verb = ACTS}, NULL, NULL);
+}
+
+static int hawser_chmod(vfs_handle_struct *vfs, files_struct *fsp, mode_t mode)
+{
+    say_who_acts(vfs);
+    return SMB_VFS_NEXT_FCHMOD(vfs, fsp, mode);
+}
+
+static int hawser_chown(vfs_handle_struct *vfs, files_struct *fsp, uid_t uid, gid_t gid)
+{
+    say_who_acts(vfs);
+    return SMB_VFS_NEXT_FCHOWN(vfs, fsp, uid, gid);
+}
+
+static int hawser_set_times(vfs_handle_struct *vfs, files_struct *fsp, struct smb_file_time *times)
+{
+    say_who_acts(vfs);
+    return SMB_VFS_NEXT_FNTIMES(vfs, fsp, times);
+}
+
+static int hawser_set_list(vfs_handle_struct *vfs, files_struct *fsp, SMB_ACL_TYPE_T type, SMB_ACL_T list)
+{
+    say_who_acts(vfs);
+    return SMB_VFS_NEXT_SYS_ACL_SET_FD(vfs, fsp, type, list);
+}
+
+static int hawser_set_xattr(vfs_handle_struct *vfs, files_struct *fsp, const char *name, const void *value, size_t size, int flags)
+{
+    say_who_acts(vfs);
+    return SMB_VFS_NEXT_FSETXATTR(vfs, fsp, name, value, size, flags);
+}
+
+static int hawser_remove_xattr(vfs_handle_struct *vfs, files_struct *fsp, const char *name)
+{
+    say_who_acts(vfs);
+    return SMB_VFS_NEXT_FREMOVEXATTR(vfs, fsp, name);
+}
+
+// Samba takes a module's `fsync_recv_fn` only together with this.
+static struct tevent_req *hawser_flush(vfs_handle_struct *vfs, TALLOC_CTX *memory, struct tevent_context *events, files_struct *fsp)
+{
+    return SMB_VFS_NEXT_FSYNC_SEND(memory, events, vfs, fsp);
+}
+
+// `streams_xattr`, above this module, looks for a failure's cause in `errno`, and never answers the client if that is 0.
+static int hawser_flushed(struct tevent_req *request, struct vfs_aio_state *state)
+{
+    int result = SMB_VFS_FSYNC_RECV(request, state);
+    if (result) errno = state->error;
+    return result;
+}
+
+static const struct vfs_fn_pointers hooks = {
+    .connect_fn = hawser_connect,
+    .create_file_fn = hawser_create,
+    .filesystem_sharemode_fn = hawser_sharemode,
+    .unlinkat_fn = hawser_unlink,
+    .renameat_fn = hawser_rename,
+    .get_real_filename_at_fn = hawser_spell,
+    .fchmod_fn = hawser_chmod,
+    .fchown_fn = hawser_chown,
+    .fntimes_fn = hawser_set_times,
+    .sys_acl_set_fd_fn = hawser_set_list,
+    .fsetxattr_fn = hawser_set_xattr,
+    .fremovexattr_fn = hawser_remove_xattr,
+    .fsync_send_fn = hawser_flush,
+    .fsync_recv_fn = hawser_flushed,
+};
+
+NTSTATUS samba_init_module(TALLOC_CTX *memory);
+NTSTATUS samba_init_module(TALLOC_CTX *memory) { return smb_register_vfs(SMB_VFS_INTERFACE_VERSION, "hawser", &hooks); }
