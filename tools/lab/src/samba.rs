@@ -109,6 +109,7 @@ fn built_module() -> Option<PathBuf> {
     let places = [std::env::current_exe(), std::env::current_dir()];
     std::env::var_os("HAWSER_SAMBA_MODULE")
         .map(PathBuf::from)
+        .filter(|it| it.is_file())
         .or_else(|| places.into_iter().flatten().find_map(within))
 }
 

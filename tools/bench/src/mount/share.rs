@@ -44,8 +44,7 @@ impl<'a> Shares<'a> {
         lab.share(server, &[])?;
         let config = fs::read_to_string(lab.samba_config(server))?;
         let share = config.split_once("[tree]").context("no share")?.1;
-        let share =
-            share.replace(&*lab.mount(server).to_string_lossy(), &plain).replace(" glusterfs_fuse\n", "\n");
+        let share = share.replace(&*lab.mount(server).to_string_lossy(), &plain).replace(" hawser\n", "\n");
         let share = Vec::from_iter(share.lines().filter(|line| !line.contains("preexec"))).join("\n");
         // smbtorture speaks only SMB 1 for dbench's trace.
         let config = format!("{config}[plain]{share}\n[global]\nserver min protocol = NT1\n");
