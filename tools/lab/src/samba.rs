@@ -14,6 +14,8 @@ use crate::node::Node;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const PORT: u16 = 445;
+/// Names a build of Samba's module that is not installed.
+const MODULE: &str = "HAWSER_SAMBA_MODULE";
 
 /// The accounts of every server, with their user numbers. Each one's password is its name. They exist
 /// only for Samba, so nothing is added to the host.
@@ -58,10 +60,12 @@ impl Lab {
         backdated.doing("configure Samba")?;
         write("passwd", passwd())?;
         write("group", format!("root:x:0:\nnogroup:x:65534:\ndesign:x:{SAMBA_GROUP}:\n"))?;
+        let library = self.launcher.compile(&dir.join("module.c"), include_str!("samba.c"))?;
 
         let on_machine = |program: &str| {
             let mut command = self.command(&node.name, program);
-            command.env("LD_PRELOAD", "libnss_wrapper.so");
+            command.env("LD_PRELOAD", format!("libnss_wrapper.so {}", library.display()));
+            command.env_remove(MODULE).envs(built_module().map(|module| (MODULE, module)));
             command.env("NSS_WRAPPER_PASSWD", dir.join("passwd")).env("NSS_WRAPPER_GROUP", dir.join("group"));
             command.env("SMB_CONF_PATH", &config);
             command
@@ -101,13 +105,13 @@ impl Lab {
     }
 }
 
-/// The one that `HAWSER_SAMBA_MODULE` names, or else that of the source tree in which this program was built or is run.
+/// The one that [`MODULE`] names, or else that of the source tree in which this program was built or is run.
 fn built_module() -> Option<PathBuf> {
     let within = |path: PathBuf| {
         path.ancestors().map(|dir| dir.join("target/samba/hawser.so")).find(|it| it.is_file())
     };
     let places = [std::env::current_exe(), std::env::current_dir()];
-    std::env::var_os("HAWSER_SAMBA_MODULE")
+    std::env::var_os(MODULE)
         .map(PathBuf::from)
         .filter(|it| it.is_file())
         .or_else(|| places.into_iter().flatten().find_map(within))
@@ -124,7 +128,6 @@ fn globals(dir: &Path, log: &Path) -> String {
     for place in ["private dir", "lock directory", "state directory", "cache directory", "pid directory"] {
         text += &format!("    {place} = {}\n", dir.display());
     }
-    text.extend(built_module().map(|module| format!("    preload modules = {}\n", module.display())));
     text += &format!("    ncalrpc dir = {}\n    log file = {}\n", dir.join("rpc").display(), log.display());
     text + &format!("    smb ports = {PORT}\n    disable netbios = yes\n    load printers = no\n\n")
 }

@@ -120,7 +120,6 @@ impl FileSystem {
         Ok(())
     }
 
-    /// The notice that a process is to be told of, if it opens `file` for editing.
     /// The kernel keeps `O_CREAT` to itself if the file is there.
     async fn may_create(&self, caller: Caller) -> Option<bool> {
         match self.samba_may_create(caller) {
@@ -129,6 +128,7 @@ impl FileSystem {
         }
     }
 
+    /// The notice that a process is to be told of, if it opens `file` for editing.
     fn notice_for(
         &self,
         caller: Caller,
