@@ -5,6 +5,7 @@
 use std::fs;
 use std::io::{ErrorKind, Write};
 use std::net::IpAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -38,6 +39,7 @@ pub(crate) struct Failover {
 
 pub(crate) fn set_up(Failover { share, data, address, interface, router_id, etc }: Failover) -> Result<()> {
     let (program, data) = (plain_path(&std::env::current_exe()?)?, plain_path(&data)?);
+    check_only_root_can_replace(Path::new(&program))?;
     let keepalived = format!(
         include_str!("keepalived.conf"),
         program = program,
@@ -89,6 +91,21 @@ pub(crate) fn set_up(Failover { share, data, address, interface, router_id, etc 
     Ok(())
 }
 
+/// keepalived runs the program as root. If others could replace that, it would skip the check, and keep the address on a node that is ill.
+fn check_only_root_can_replace(program: &Path) -> Result<()> {
+    for path in program.ancestors() {
+        let found = fs::metadata(path).with_context(|| format!("cannot examine {}", path.display()))?;
+        let others_write = if found.gid() == 0 { 0o002 } else { 0o022 };
+        let is_sticky = found.is_dir() && found.mode() & 0o1000 != 0;
+        ensure!(
+            found.uid() == 0 && (is_sticky || found.mode() & others_write == 0),
+            "others than root can change {}, so keepalived would not run this program\nhint: install it as /usr/bin/hawser, and run that",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
 fn save(mut file: fs::File, text: &str) -> std::io::Result<()> {
     file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
 }
@@ -125,6 +142,16 @@ fn interface(text: &str) -> Result<String, &'static str> {
 
 #[cfg(test)]
 mod tests {
+    #[test]
+    fn keepalived_is_given_no_program_that_others_can_replace() {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::set_permissions(&dir, std::os::unix::fs::PermissionsExt::from_mode(0o777)).unwrap();
+        std::fs::write(dir.path().join("hawser"), "").unwrap();
+        let error = super::check_only_root_can_replace(&dir.path().join("hawser")).unwrap_err();
+        assert!(error.to_string().starts_with("others than root can change"), "{error}");
+        super::check_only_root_can_replace("/usr/bin/env".as_ref()).unwrap();
+    }
+
     #[test]
     fn the_shares_address_is_one_that_a_machine_can_have() {
         for text in ["192.0.2.0/24", "192.0.2.255/24", "0.0.0.0/8", "224.0.0.18/24", "::/64"] {
