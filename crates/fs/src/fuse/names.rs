@@ -21,6 +21,7 @@ use super::convert::{self, attr, bytes, caller, made_up, maker};
 use super::detours::Detour;
 use super::node_ids::{Answer, BY_NUMBER, Outcome, Place, ino};
 use super::replies::{GENERATION, Reply, TTL};
+use crate::names::OtherName;
 use crate::{Caller, Errno, HandleId, Metadata, Result};
 
 const FOR_EVER: Duration = Duration::from_secs(1 << 24);
@@ -54,9 +55,14 @@ impl Adapter {
             gate_is_up.await;
             fs.admit_workstations_into(caller, ino(parent))?;
             let look = || fs.lookup_for(Some(caller), ino(parent), &name);
-            let (found, true_name) = fs.with_rewrites_in_place(look).await?;
+            let (found, other_name) = fs.with_rewrites_in_place(look).await?;
             cache.up_to_date(found.ino).await;
-            let Some(true_name) = true_name else { return Ok((found, None)) };
+            let true_name = match other_name {
+                Some(OtherName::Spelt(name)) => name,
+                // The kernel has one name for a directory, and would move it back for every process.
+                Some(OtherName::Moved) => return Ok((found, Some(Detour::Alias))),
+                None => return Ok((found, None)),
+            };
             Ok((found, Some(Detour::choose(&fs, caller.thread, (ino(parent), name), true_name).await)))
         };
         let (links, arrived) = (self.detour_links.clone(), Instant::now());

@@ -145,10 +145,6 @@ impl FileSystem {
         let handle = self.0.dir_handles.those(|it| it.dir == at.dir && rows_of(it).is_some()).pop()?;
         let rows = rows_of(&handle)?;
         let item = rows.lookup(at.dir, &at.name).ok()?;
-        // The kernel has one name for a directory, and would move it back for every process.
-        if item.body.is_directory() && self.0.site.view().stat(item.ino).is_ok() {
-            return None;
-        }
         self.remember(rows.position(), &item, at.clone());
         Some(item)
     }

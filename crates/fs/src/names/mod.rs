@@ -51,6 +51,14 @@ fn stale_if_changed(error: CallError) -> Errno {
     if error == CallError::Changed { Errno::STALE } else { error.errno() }
 }
 
+/// Why a directory was found by a name that is not its own.
+pub(crate) enum OtherName {
+    /// It is spelt like this.
+    Spelt(Name),
+    /// An NFS server has been listed that name, and it has moved since.
+    Moved,
+}
+
 impl FileSystem {
     /// What `name` is in `dir`, counting every call that has returned on any node of the site.
     pub async fn lookup(&self, dir: Ino, name: &[u8]) -> Result<Metadata> {
@@ -58,13 +66,13 @@ impl FileSystem {
     }
 
     /// Like [`Self::lookup`], but hides the name from a `caller` that is about to respell it.
-    /// With a directory that is spelt otherwise comes its true name.
+    /// It also says if a directory has another name than that.
     pub(crate) async fn lookup_for(
         &self,
         caller: Option<Caller>,
         dir: Ino,
         name: &[u8],
-    ) -> Result<(Metadata, Option<Name>)> {
+    ) -> Result<(Metadata, Option<OtherName>)> {
         let name = caller.map_or(name.into(), |caller| self.name_from(caller, name));
         let at = At { dir, name: Name::new(name).map_err(Cause::errno)? };
         let rows = self.0.site.fresh().await;
@@ -72,7 +80,8 @@ impl FileSystem {
         if found.is_err()
             && let Some(gone) = caller.and_then(|caller| self.as_listed_for(caller, &at))
         {
-            return Ok((self.with_unsaved(&rows, &gone).await, None));
+            let has_moved = gone.body.is_directory() && rows.stat(gone.ino).is_ok();
+            return Ok((self.with_unsaved(&rows, &gone).await, has_moved.then_some(OtherName::Moved)));
         }
         let item = found?;
         if let Some(caller) = caller
@@ -83,7 +92,7 @@ impl FileSystem {
         let true_name =
             item.body.is_directory().then(|| respelling::spelling(&rows, &item)).filter(|it| *it != at.name);
         self.remember(rows.position(), &item, at);
-        Ok((self.with_unsaved(&rows, &item).await, true_name))
+        Ok((self.with_unsaved(&rows, &item).await, true_name.map(OtherName::Spelt)))
     }
 
     /// Makes a directory, link or other file, without opening it.
