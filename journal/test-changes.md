@@ -600,3 +600,6 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 | Test | Change | Verdict |
 |---|---|---|
 | `mirror-takes-lost-file-for-deleted`, `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence` | They need a save that is lost whole, and got it from one bad sector, which was a bug. The pack now loses all from that sector on. Stories and verdicts are unchanged | Awaits a verdict |
+
+`nfs-truncation-counts-as-roots.sh` demanded that `restore --by USER` undo a truncation whose user Ganesha never tells. With the same story it now demands that the log not blame root, that
+the restore fail and name the file, and that `--by '(unknown)'` bring the drawing back. It awaits a verdict.

@@ -49,3 +49,6 @@ pub use rule::{
 };
 pub use time::Time;
 pub use xattr_change::XattrChange;
+
+/// Stands for the author of a change where nothing says who that was. Linux gives this number to no user.
+pub const UNKNOWN_USER: u32 = u32::MAX;

@@ -2,11 +2,14 @@
 
 use std::collections::HashMap;
 
-use hawser_model::SiteId;
+use hawser_model::{SiteId, UNKNOWN_USER};
 use hawser_tree::{Stamp, View};
 use nix::unistd::User;
 
 use crate::Deed;
+
+/// No account can have this name.
+const UNKNOWN_NAME: &str = "(unknown)";
 
 /// Remembers users' names for one report, since looking one up may ask a directory server.
 #[derive(Default)]
@@ -15,6 +18,9 @@ pub(crate) struct Who(HashMap<u32, Option<String>>);
 impl Who {
     /// As this machine knows the number.
     pub(crate) fn user(&mut self, uid: u32) -> Option<String> {
+        if uid == UNKNOWN_USER {
+            return Some(UNKNOWN_NAME.into());
+        }
         self.0.entry(uid).or_insert_with(|| Some(User::from_uid(uid.into()).ok()??.name)).clone()
     }
 
@@ -30,6 +36,9 @@ impl Who {
 
 /// The user with this name or number.
 pub fn uid_of(text: &str) -> Result<u32, &'static str> {
+    if text == UNKNOWN_NAME {
+        return Ok(UNKNOWN_USER);
+    }
     let by_name = || Some(User::from_name(text).ok()??.uid.as_raw());
     text.parse().ok().or_else(by_name).ok_or("this machine has no such user; give the number")
 }

@@ -4,6 +4,7 @@
 # Needs: plain use, NFS-Ganesha
 # Story: A workstation opens a drawing with O_TRUNC and closes it. `truncate` and `ftruncate` do likewise. In the control it also writes.
 # Cause: crates/fs/src/open/handles.rs, `author`, learns the user only from a write.
+# shellcheck source=tests/defects/lib.sh
 . "$(dirname "$0")/../lib.sh"
 
 sites bergen
@@ -21,6 +22,14 @@ else
 fi
 saved() { on bergen-1 log "$B/hulls" | grep saved; }
 must within 40 saved
-must on bergen-1 restore "$B/hulls" --at "$before" --by 7001 --yes
-grep -q drawing "$B/hulls/hull.dwg" || shows "the restore exited 0 and undid nothing. The log says: $(saved)"
+! saved | grep root || shows "the log blames root"
+restore() { on bergen-1 restore "$B/hulls" --at "$before" --by "$1" --yes; }
+if control; then
+    must restore 7001
+else
+    # Ganesha does not say who has asked. So the restore must name the file, and say how to undo that too.
+    refused "hull.dwg.*--by '\(unknown\)'" restore 7001 || shows "the restore exited 0 and undid nothing. The log says: $(saved)"
+    must restore '(unknown)'
+fi
+grep -q drawing "$B/hulls/hull.dwg" || shows "the restore has undone nothing. The log says: $(saved)"
 holds

@@ -157,9 +157,13 @@ impl Handle {
         *self.writer.lock()
     }
 
-    /// Whose work its writes are. An NFS server opens files as root, and writes to them as the workstation's user.
+    /// Whose work its writes are. An NFS server writes as the workstation's user, but opens and truncates as root, whoever has asked.
     pub(super) fn author(&self) -> u32 {
-        if self.process.is_some_and(Process::is_nfs_server) { self.writer().uid } else { self.uid }
+        match self.writer().uid {
+            _ if !self.process.is_some_and(Process::is_nfs_server) => self.uid,
+            0 => hawser_model::UNKNOWN_USER,
+            user => user,
+        }
     }
 
     pub fn may_write(&self) -> bool {

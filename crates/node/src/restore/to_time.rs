@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::{Duration, SystemTime};
 
 use hawser_content::Purpose;
-use hawser_model::{Body, Name, SiteName, Time};
+use hawser_model::{Body, Name, SiteName, Time, UNKNOWN_USER};
 use hawser_past::{Changes, InUse, Put, Route};
 use hawser_tree::{Ino, Item, Plan, Stamp, View};
 use hawser_wan::{UnknownSite, Waiting};
@@ -97,7 +97,7 @@ impl Node {
             let is_busy = &|file: &Item| at_rest(&rows.tree(), file, &written).is_err();
             route(caller, &rows, path, wish, began, InUse { unsaved: &unsaved, is_busy })
         });
-        let route = route.map_err(|error| format!("{}: {error}", spell(path)))?;
+        let (route, unclaimed) = route.map_err(|error| format!("{}: {error}", spell(path)))?;
         let site = site_name(&rows.tree(), rows.tree().site());
         let open = block_in_place(|| still_open(caller, &rows.tree(), path, unsaved, &route));
         drop(rows);
@@ -107,6 +107,7 @@ impl Node {
         let mut restorer = Restorer { node: self, caller, progress, report, dates: Default::default() };
         route.left_out.iter().for_each(|(path, excuse)| restorer.leave_out(path, &excuse.to_string()));
         open.iter().for_each(|path| restorer.leave_out(path, WRITING));
+        unclaimed.iter().for_each(|path| restorer.leave_out(path, UNCLAIMED));
         if wish.confirmed {
             // Its own changes must be of a later second than all before them, so that they can be undone alone.
             tokio::time::sleep(Duration::from_secs(1) - Duration::from_nanos(began.parts().1.into())).await;
@@ -123,6 +124,10 @@ impl Node {
     }
 }
 
+const UNCLAIMED: &str =
+    "it was changed through NFS, which did not say by whom; to undo that too, use --by '(unknown)'";
+
+/// With it come the paths that the wish's user may have changed too.
 fn route(
     caller: &Caller,
     rows: &hawser_site::View,
@@ -130,7 +135,7 @@ fn route(
     wish: &GoBack,
     now: Time,
     in_use: InUse,
-) -> Result<Route, String> {
+) -> Result<(Route, Vec<Vec<Name>>), String> {
     let (view, reader) = (rows.tree(), caller.as_reader());
     let id_of = |name: &SiteName| {
         let member = view.members_ever().into_iter().find(|it| it.name == *name);
@@ -143,10 +148,18 @@ fn route(
     let is_undone =
         |by: Stamp| wish.by.is_none_or(|uid| uid == by.uid) && site.is_none_or(|it| it == by.site);
     let rewind = changes.undo(&view, is_undone);
-    let Some(to) = &wish.to else { return Ok(rewind.route_in_place(reader, in_use)) };
+    let mut unclaimed = Vec::new();
+    if wish.by.is_some_and(|uid| uid != UNKNOWN_USER) {
+        let is_unclaimed = |by: Stamp| by.uid == UNKNOWN_USER && site.is_none_or(|it| it == by.site);
+        let route = changes.undo(&view, is_unclaimed).route_in_place(reader, in_use);
+        unclaimed.extend(route.puts.into_iter().map(|put| put.path));
+    }
+    let Some(to) = &wish.to else { return Ok((rewind.route_in_place(reader, in_use), unclaimed)) };
     let (_, dir) = to.split_last().ok_or("a copy cannot take the place of the whole tree")?;
     let dir = caller.resolve(&view, dir).map_err(|error| format!("{}: {error}", spell(dir)))?;
-    rewind.route_to_copy(reader, dir, to).ok_or_else(|| format!("it did not exist at {}", wish.at))
+    let route =
+        rewind.route_to_copy(reader, dir, to).ok_or_else(|| format!("it did not exist at {}", wish.at))?;
+    Ok((route, unclaimed))
 }
 
 /// The paths of the `unsaved` files at or under `top` that the route says nothing of, since no log has their writes yet.
