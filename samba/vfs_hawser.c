@@ -311,11 +311,10 @@ static int hawser_sharemode(vfs_handle_struct *vfs, files_struct *fsp, uint32_t 
     return 0;
 }
 
-// Samba passes the path that it remembers, but with it the attributes of the handle that the client has asked through.
+// Samba passes the path that it remembers, but with it the handle that the client has asked through.
 static bool says_what_is_meant(vfs_handle_struct *vfs, const struct smb_filename *name)
 {
-    const SMB_STRUCT_STAT *meant = name->fsp ? &name->fsp->fsp_name->st : &name->st;
-    struct request it = {.verb = MEANS, .file = VALID_STAT(*meant) ? meant->st_ex_ino : 0};
+    struct request it = {.verb = MEANS, .file = name->fsp ? name->fsp->file_id.inode : 0};
     if (ask(link_of(vfs), it, NULL, NULL) == YES) return true;
     errno = EIO;
     return false;
@@ -344,9 +343,10 @@ static int hawser_rename(vfs_handle_struct *vfs, files_struct *from_dir, const s
 static NTSTATUS hawser_spell(vfs_handle_struct *vfs, files_struct *dir, const char *name, TALLOC_CTX *memory, char **found)
 {
     char spelling[NAME_MAX * 3 + 1];
-    SMB_STRUCT_STAT stat;
-    if (SMB_VFS_NEXT_FSTAT(vfs, dir, &stat) != 0) return map_nt_error_from_unix(errno);
-    enum answer answer = ask(link_of(vfs), (struct request){.verb = SPELL, .file = stat.st_ex_ino}, name, spelling);
+    struct stat found_dir;
+    // The descriptor may be AT_FDCWD.
+    if (fstatat(fsp_get_pathref_fd(dir), "", &found_dir, AT_EMPTY_PATH) != 0) return map_nt_error_from_unix(errno);
+    enum answer answer = ask(link_of(vfs), (struct request){.verb = SPELL, .file = found_dir.st_ino}, name, spelling);
     if (answer == NO) return NT_STATUS_OBJECT_NAME_NOT_FOUND;
     if (answer == UNKNOWN) return NT_STATUS_NOT_SUPPORTED;
     if (answer != YES) return status_of(answer);
