@@ -1,5 +1,5 @@
 # A Samba close behind a read undoes the save
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients and connectors.
 **Promise.** P8, P20, P39.

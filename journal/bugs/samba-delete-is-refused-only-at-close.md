@@ -1,5 +1,5 @@
 # A delete through a second node's Samba seems to work, and leaves the file
-Status: open
+Status: fixed
 
 **How it showed.** The manual admitted it. The open and the marking are granted, and the close is refused. `smbclient` prints that refusal. Windows is not known to, and was not tried.
 **Cause.** Samba opens a file for deleting with `O_PATH`, as it does to read attributes. The mount first learns of the delete at the `unlink`, which is part of the close.

@@ -1,5 +1,5 @@
 # An old Samba connection undoes a later save
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients and connectors.
 **Promise.** P8, P20, P39.

@@ -1,5 +1,5 @@
 # A Samba client's next save gets the bytes of the half that it had abandoned
-Status: open
+Status: fixed
 
 **Found by** an independent test of the fixes. It breaks P39 and P52, and is a regression of db9cda50.
 **How it showed.** A client loses its connection in a rewrite, and the old version gets the name back. The client returns, opens the file without emptying or reading it, and goes by the length that the open tells it.

@@ -1,5 +1,5 @@
 # A Samba client's write lands on its own earlier write
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients and connectors.
 **Promise.** P1, P39, P55.

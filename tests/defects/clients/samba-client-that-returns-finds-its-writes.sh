@@ -3,7 +3,8 @@
 # Promise: P39, P52
 # Needs: a client that loses its connection
 # Story: A client loses its connection in the middle of several saves, and comes back. Where it goes on with one, the file has all its writes, and the old
-#   version is a copy. Where it reads first, begins again, appends or has deleted the copy, the half stays out of the file. So it does if another machine writes.
+#   version is a copy. Where that cannot be told, it is refused.
+#   Where it reads first, begins again, appends or has deleted the copy, the half stays out of the file. So it does if another machine writes.
 #   Half a rewrite is also set aside if another client has changed a record meanwhile.
 # Cause: the half was set aside when its client went, so the rest was written into the old version.
 # shellcheck source=tests/defects/lib.sh
@@ -30,9 +31,12 @@ cad.link.close()"
 for name in "${names[@]}"; do within 60 grep "old drawing" "$M/$name" || shows "half a save has the name $name"; done
 
 must client_does "cad = Client('10.42.1.1')
-patch('sized', 3000005, b'VERSION'); patch('emptied', 0, b'NEW'); patch('overwritten', 4, b'VERSION')
+patch('sized', 3000005, b'VERSION'); patch('overwritten', 4, b'VERSION')
 file = cad.open('read', READ); cad.read(file, 4); cad.close(file); patch('read', 4, b'D')
 patch('again', 0, b'AGAIN', 5); patch('appended', 12, b'more')"
+# Nothing tells this from a change to the old version's first bytes.
+client_does "file = cad.open('emptied', READ | WRITE); assert fails(IO_ERROR, lambda: write(file, 0, b'NEW')); cad.close(file)" ||
+    shows "a write that may be the rest of a broken save was not refused"
 must rm "$M"/settled?*
 must client_does "patch('settled', 4, b'D')
 connect = socket.create_connection; socket.create_connection = lambda to: connect(to, source_address=('127.0.0.2', 0))
@@ -41,11 +45,11 @@ cad = Client('10.42.1.1'); patch('stranger', 4, b'D')"
 has() { [ "$(tr -d '\0\n' <"$M/$1")" = "$2" ] || shows "$1 has '$(tr -d '\0\n' <"$M/$1")'"; }
 has sized NEW-LONG-VERSION
 [ "$(stat -c %s "$M/sized")" = 5000000 ] || shows "the file has lost its length"
-has emptied NEW
+has emptied "old drawing"
 has overwritten NEW-VERSION
-for name in sized emptied overwritten; do grep -qs "old drawing" "$M/$name"?* || shows "the old $name is in no copy"; done
+for name in sized overwritten; do grep -qs "old drawing" "$M/$name"?* || shows "the old $name is in no copy"; done
 has again AGAIN
 has appended "old drawingmore"
 for name in read settled stranger; do has $name "old Drawing"; done
-! grep -ls "old drawing" "$M"/{again,appended,read,settled,stranger}?* | grep . || shows "those copies are needless"
+! grep -ls "old drawing" "$M"/{emptied,again,appended,read,settled,stranger}?* | grep . || shows "those copies are needless"
 holds

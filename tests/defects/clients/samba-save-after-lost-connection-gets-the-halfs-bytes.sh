@@ -30,7 +30,11 @@ def again(name):
     return file
 file = again('whole'); write(file, 0, b'third version, all of it'); cad.close(file)
 file = again('longer'); cad.set(file, 20, struct.pack('<Q', 16)); write(file, 12, b'more'); cad.close(file)
-file = again('patched'); write(file, 0, b'O'); cad.close(file)"
+file = again('patched')"
+# These very calls come from a client that goes on with the save which had emptied the file. So they are refused, until it has read.
+control || client_does "assert fails(IO_ERROR, lambda: write(file, 0, b'O')); assert cad.read(file, 99).startswith(b'old drawing')" ||
+    shows "a write that may be the rest of a broken save was not refused, or has changed the file"
+must client_does "write(file, 0, b'O'); cad.close(file)"
 said=$(for name in "${names[@]}"; do tr -d '\0\n' <"$M/$name"; printf '|'; done)
 [ "$said" = "third version, all of it|old drawingmore|Old drawing|" ] || shows "the files have $said"
 holds
