@@ -31,12 +31,14 @@ test-build: lint
 	cargo test --workspace --doc
 
 test-tools:
+	scripts/build-samba-module --lint
 	scripts/install-test-tools
 	python3 tests/audit/selftest.py
 	scripts/build-old 7106f08
 
 # Eight new seeds, or those of SEEDS="1 2". About three minutes each.
 audit: setup
+	scripts/build-samba-module
 	cargo build --release --bin hawser
 	HAWSER=target/release/hawser tests/audit/round $(SEEDS)
 

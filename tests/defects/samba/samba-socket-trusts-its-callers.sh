@@ -29,7 +29,7 @@ speak() { as "$1" /usr/bin/python3 "$T/speak.py" "$(data skarv-1)" "$2" 2>&1; }
 [ "$(speak "$(id -u nobody)" 'answers(hello)')" = 0 ] || shows "the node's user is answered"
 [ "$(speak 0 'answers(hello, request(9))')" = 2 ] || untried "root is not answered"
 said=$(speak 0 "[answers(request(9)), answers(request(1, 2))] + [answers(hello, it) for it in
-    (hello, request(99), request(2, length=65535), request(4, handle=5), request(6, handle=5), bytes(range(32)))]")
+    (hello, request(99), request(2, length=65535), request(4, handle=5), request(6, handle=5), request(3))]")
 [ "$said" = "[0, 0, 1, 1, 1, 1, 1, 1]" ] || shows "the numbers of answers are $said"
 grep -q "same release of hawser-samba" "$(log skarv-1)" || shows "the log does not say what to do about another protocol"
 must lab exec skarv smbclient //10.42.1.1/tree -U root%root -c "mkdir plans"
