@@ -122,6 +122,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Locks, databases and other sites](locks-and-other-sites.md)
 - [A site's nodes exclude each other](excluding-nodes.md)
 - [Stock Samba on the mount](samba.md)
+- [A module in Samba](samba-module.md)
 
 ## Commands and the console
 

@@ -603,3 +603,9 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 
 `nfs-truncation-counts-as-roots.sh` demanded that `restore --by USER` undo a truncation whose user Ganesha never tells. With the same story it now demands that the log not blame root, that
 the restore fail and name the file, and that `--by '(unknown)'` bring the drawing back. It awaits a verdict.
+
+With Samba's module, these await a verdict:
+
+- `samba-client-that-returns-finds-its-writes.sh` (`emptied`) and `samba-save-after-lost-connection-gets-the-halfs-bytes.sh` (`patched`) make the same calls, and demanded opposite results: that a short write at offset 0 goes into the
+  emptied file, and into the old version. Both now demand that it is refused and leaves the old version whole. The second also demands that it works after a read. Their other cases are as they were.
+- `smb-big-directory.sh`, `scripts/compare-samba` and the benchmark leave `hawser` out of their ext4 share. The first and last left out `glusterfs_fuse`. Nothing that is judged has changed.

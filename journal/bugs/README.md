@@ -2,7 +2,7 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (23)
+## Tried, and still open (22)
 
 - [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
@@ -12,7 +12,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [hidden-append-by-flag-is-misplaced](hidden-append-by-flag-is-misplaced.md): A node that cannot look at a program puts its appends by `RWF_APPEND` in conflict copies
 - [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md): A writer cannot be killed while a living program's mapping of its file waits for a silent node
 - [log-opened-otherwise-stays-at-its-site](log-opened-otherwise-stays-at-its-site.md): A log that was opened with O_TRUNC, or got O_APPEND later, stayed at its site
-- [nfs-listing-beside-moves-fails](nfs-listing-beside-moves-fails.md): Through NFS, listing a folder can fail if a directory in it is moved meanwhile
 - [nfs-save-blocks-restore](nfs-save-blocks-restore.md): A file that a workstation has saved through NFS cannot be restored while Ganesha keeps it open
 - [open-appender-repeats-its-lines](open-appender-repeats-its-lines.md): A program that keeps a log open can leave its lines in both sides of a conflict
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that is paused shows an old version
@@ -28,7 +27,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (36)
+## Open, and not reached (30)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
@@ -44,7 +43,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [move-beside-copy-waits-for-absent-vessel](move-beside-copy-waits-for-absent-vessel.md): If a file has a conflict copy, an absent vessel's edit still hides an office's move of it
 - [nfs-listing-of-busy-folder-fails](nfs-listing-of-busy-folder-fails.md): Through NFS, listing a folder failed if a file in it was deleted meanwhile
 - [nfs-listing-skips-and-repeats-names](nfs-listing-skips-and-repeats-names.md): Through NFS, the listing of a busy folder left names out and repeated others
-- [nfs-truncation-counts-as-roots](nfs-truncation-counts-as-roots.md): Emptying a file through NFS counts as root's doing, so `restore --by USER` undoes nothing and succeeds
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
 - [opened-database-lands-without-its-log](opened-database-lands-without-its-log.md): A database that is opened while its log is on its way lacks commits at other sites until it has crossed again
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
@@ -54,11 +52,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rescued-backup-gets-next-backups-bytes](rescued-backup-gets-next-backups-bytes.md): A backup that is renamed to keep it gets the bytes of another site's next backup
 - [restore-leaves-attributes-copy](restore-leaves-attributes-copy.md): `restore --at` leaves a later conflict copy of an attribute
 - [restore-leaves-out-young-links-and-empty-files](restore-leaves-out-young-links-and-empty-files.md): A restore leaves out young links and empty files in silence
-- [samba-close-behind-read-undoes-save](samba-close-behind-read-undoes-save.md): A Samba close behind a read undoes the save
-- [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
-- [samba-old-connection-undoes-later-save](samba-old-connection-undoes-later-save.md): An old Samba connection undoes a later save
-- [samba-save-after-lost-connection-gets-the-halfs-bytes](samba-save-after-lost-connection-gets-the-halfs-bytes.md): A Samba client's next save gets the bytes of the half that it had abandoned
-- [samba-write-lands-on-its-own-earlier-write](samba-write-lands-on-its-own-earlier-write.md): A Samba client's write lands on its own earlier write
 - [saved-copy-lets-old-copy-into-the-name](saved-copy-lets-old-copy-into-the-name.md): If a new conflict copy is saved again, an old one can show under the file's name while a newer version is on its way
 - [skipped-move-still-deletes-its-target](skipped-move-still-deletes-its-target.md): A move that is skipped still deletes the file that it was to replace
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
@@ -67,7 +60,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (853)
+## Fixed (862)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -247,6 +240,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [failed-index-rebuild-deletes-all-packs](failed-index-rebuild-deletes-all-packs.md): A rebuild of the content index that failed made the node delete all its packs
 - [failed-join-prints-escaped-newlines](failed-join-prints-escaped-newlines.md): A failed join's message was garbled
 - [failed-journal-sync-is-forgotten](failed-journal-sync-is-forgotten.md): A failed sync of the metadata's journal was forgotten at the next start
+- [failover-config-fails-keepaliveds-test](failover-config-fails-keepaliveds-test.md): The output of `samba-failover` failed `keepalived --config-test`
 - [far-reader-strands-a-databases-log](far-reader-strands-a-databases-log.md): A reader at another site kept a dead program's commits from ever leaving
 - [fchmod-on-old-handle-is-dropped](fchmod-on-old-handle-is-dropped.md): `fchmod` on a file that another site had replaced was dropped
 - [fetch-of-database-shows-nothing](fetch-of-database-shows-nothing.md): `fetch` of a database succeeded and left the old one in sight
@@ -281,6 +275,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [going-back-replaces-sound-file-with-damaged](going-back-replaces-sound-file-with-damaged.md): Going back to a time puts a damaged version in the place of a sound file
 - [going-back-shows-deleted-secret](going-back-shows-deleted-secret.md): Going back shows a deleted secret in a folder that stays open
 - [going-back-undoes-save-from-before-a-stop](going-back-undoes-save-from-before-a-stop.md): Going back removes a file that was saved before a stop
+- [guard-makes-zipfile-empty-the-archive](guard-makes-zipfile-empty-the-archive.md): A guard makes a script empty the file
 - [half-copied-file-passes-for-whole](half-copied-file-passes-for-whole.md): Half a copied file passed for whole if its length had been set first
 - [handled-signal-does-not-end-append](handled-signal-does-not-end-append.md): While a site lacked its majority, only a signal that kills ended a waiting append
 - [handover-then-retiring-loses-history](handover-then-retiring-loses-history.md): Retiring a site lost the old versions and deleted files that only it had
@@ -448,9 +443,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [newcomer-votes-before-it-has-the-bytes](newcomer-votes-before-it-has-the-bytes.md): A new node voted before it had the files
 - [next-editor-replaces-edit-in-backup](next-editor-replaces-edit-in-backup.md): Another site's edit follows a slow editor's backup, and the next editor replaces it there
 - [next-rewrite-undoes-save-whose-duplicate-is-open](next-rewrite-undoes-save-whose-duplicate-is-open.md): A rewrite that was broken off undid the save before it, if a duplicate of that one's descriptor was still open
+- [nfs-listing-beside-moves-fails](nfs-listing-beside-moves-fails.md): Through NFS, listing a folder can fail if a directory in it is moved meanwhile
 - [nfs-listing-moves-working-directory-back](nfs-listing-moves-working-directory-back.md): A listing through NFS made `getcwd` fail in a directory that had just moved
 - [nfs-readers-commit-publishes-half-a-rewrite](nfs-readers-commit-publishes-half-a-rewrite.md): Through NFS, a reader's sync sent half of another user's rewrite to other sites
 - [nfs-saves-count-as-roots](nfs-saves-count-as-roots.md): Saves through NFS count as root's, so `restore --by USER` undoes nothing and succeeds
+- [nfs-truncation-counts-as-roots](nfs-truncation-counts-as-roots.md): Emptying a file through NFS counts as root's doing, so `restore --by USER` undoes nothing and succeeds
 - [node-behind-claims-no-majority](node-behind-claims-no-majority.md): A node that was behind claimed to have no majority
 - [node-cut-from-leader-alone-hangs](node-cut-from-leader-alone-hangs.md): A node that reached a majority, but not its leader, hung
 - [node-deletes-object-that-came-back](node-deletes-object-that-came-back.md): A node deleted an object that had been put back into its bucket
@@ -737,11 +734,14 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [running-program-is-overwritten-from-another-node](running-program-is-overwritten-from-another-node.md): A running program could be written over from another node
 - [running-program-is-overwritten](running-program-is-overwritten.md): A program that was running from the mount could be written over
 - [samba-client-that-leaves-loses-unlocked-records](samba-client-that-leaves-loses-unlocked-records.md): Records that a Windows program has unlocked leave the file when its connection drops
+- [samba-close-behind-read-undoes-save](samba-close-behind-read-undoes-save.md): A Samba close behind a read undoes the save
+- [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
 - [samba-delete-of-renumbered-name-does-nothing](samba-delete-of-renumbered-name-does-nothing.md): A delete through Samba does nothing while the name's earlier holder is open
 - [samba-does-not-find-other-unicode-form](samba-does-not-find-other-unicode-form.md): A search through Samba misses a name in another Unicode form
 - [samba-handle-follows-rename-on-the-mount](samba-handle-follows-rename-on-the-mount.md): A rename on the mount made the node forget what a Samba client had open
 - [samba-hides-valid-name](samba-hides-valid-name.md): Samba left out a name with a private-use character
 - [samba-misses-file-as-version-arrives](samba-misses-file-as-version-arrives.md): Samba said that a file did not exist just as another site's version of it arrived
+- [samba-old-connection-undoes-later-save](samba-old-connection-undoes-later-save.md): An old Samba connection undoes a later save
 - [samba-old-handle-renames-and-deletes-newer-version](samba-old-handle-renames-and-deletes-newer-version.md): A Samba client that renames and deletes by an old handle removes a newer version
 - [samba-on-two-nodes-replaces-save](samba-on-two-nodes-replaces-save.md): Clients of two nodes' Samba servers both wrote a file that each had to itself
 - [samba-open-without-bytes-keeps-no-node-out](samba-open-without-bytes-keeps-no-node-out.md): A Samba handle for deleting, or for a stream, keeps no other node out
@@ -755,10 +755,12 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [samba-reconnect-forgets-stale-editor](samba-reconnect-forgets-stale-editor.md): An editor behind Samba replaced a version that it never saw, if its connection had ended meanwhile
 - [samba-rename-forgets-open-file](samba-rename-forgets-open-file.md): A rename through Samba made the node forget that a client had the file open
 - [samba-rename-moves-another-file](samba-rename-moves-another-file.md): A rename through Samba moves another file
+- [samba-save-after-lost-connection-gets-the-halfs-bytes](samba-save-after-lost-connection-gets-the-halfs-bytes.md): A Samba client's next save gets the bytes of the half that it had abandoned
 - [samba-save-is-refused-only-at-close](samba-save-is-refused-only-at-close.md): If a site's other nodes were full, Samba refused a save only at its close, which Windows programs never hear of
 - [samba-second-open-hides-conflict](samba-second-open-hides-conflict.md): Through Samba, a second open hid that the client had not seen a version
 - [samba-stream-saved-through-old-handle-is-dropped](samba-stream-saved-through-old-handle-is-dropped.md): A stream that is saved after a new version has arrived is dropped
 - [samba-tree-connect-forgets-open-files](samba-tree-connect-forgets-open-files.md): A second connection to the share made the node forget what a client had open
+- [samba-write-lands-on-its-own-earlier-write](samba-write-lands-on-its-own-earlier-write.md): A Samba client's write lands on its own earlier write
 - [same-mode-again-splits-groups-folder](same-mode-again-splits-groups-folder.md): Giving a group's merged folder the mode that it has already splits it in two
 - [save-after-pause-leaves-old-version](save-after-pause-leaves-old-version.md): After a node's pause, a finished rewrite left the old version under the name
 - [save-is-backdated](save-is-backdated.md): A save was dated before a backup that had taken the old bytes
