@@ -50,15 +50,19 @@ Half saves got the real name, whole ones lost it, and share modes did not cross 
 
 ## What has run, and what is left
 
+**One regression is open, and must be mended before this is merged.** Over SMB 1 an ordinary close counts as a drop, so a rewrite becomes a conflict copy. smbtorture's `base.open` fails for it
+("file size != 0"), and with it `smbtorture_ends_as_it_does_on_ext4` will. `hawser_sharemode` goes by `fsp_flags.closing`, which `smb1_reply.c` seems to set for a close only while I/O is pending.
+An idea, not tried: for SMB 1, count a close as asked unless the share or the session is marked as gone, or the process is exiting. Or refuse SMB 1, which Samba does by default, but the tests use it.
+
 - On 4.17, the 66 older stories that use Samba ran once, and 8 failed. Four were the module's two faults above, and two are the changed stories. `samba-rename-forgets-open-file` looks like the first fault, and has not run since.
   `samba-failover-forgets-stale-editor` could not be tried, nor with 0ec16ca0. Of the known failures among them, two that are not the module's still showed.
 - The nine stories in `tests/defects/samba` failed without the module's node. They and twelve older ones held once on 4.22, in a Debian 13 root. Eight held once on 4.17; the ninth had a fault of its own, mended since.
-- `scripts/compare-samba` finished 137 of its 216 cases. Two differ, as before. The other runs were cut short.
+- `scripts/compare-samba` finished 137 of its 216 cases. Two differ, as before. The other runs were cut short; of their 16 cases that ended, only `base.open` differs.
 - `make package` built both packages on Debian 12, from a debug program. They have not been installed.
 
 To do, in this order:
 
-1. Merge the main line. `refuse_in_time` goes there, and `break_off` becomes the new state machine's event.
+1. Mend that regression, and merge the main line. `refuse_in_time` goes there, and `break_off` becomes the new state machine's event.
 2. `make lint`, `scripts/index-bugs`, the unit tests (those of `wire.rs` and `share_modes.rs` have never been compiled), the fleet tests of Samba, and all of `scripts/compare-samba`.
 3. All Samba stories again, and the new and changed ones 20 times. Have the test changes judged.
 4. Stories that are missing: a site with nodes of 0ec16ca0 below level 5; two users on one connection; `--windows-acls`; a new length alone as the rest of a broken save;
