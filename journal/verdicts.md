@@ -416,6 +416,76 @@ Each run was made once, unless a count is given.
   A new file that was rotated unsaved is empty at the other site after a crash.
 - A site with two nodes from before these commits and one from after took a removal and a new save. A sync of the directory with an open successor was not tried there.
 
+## An independent test of pruning, at 3b1b9982
+
+No fault was found. Each run was made once, on one node, into a directory. After each step every remaining backup was verified, and the newest was restored and compared.
+- **Killed** at chosen deletes, among the manifests and among the packs. **Twice at once**, beside a running `create`. After a `create` that was killed, and after `--repair`.
+- **With and without a key.** Files from 1 byte to 70 MB, with edits, appends and copies that share chunks with originals that had been deleted and forgotten.
+- **On a full tmpfs and ext4**, `create` fails and says why, and `prune` works. Another user is refused. A site was rebuilt from a pruned place, and had the same tree.
+- **Not tried:** a bucket, two nodes at once, and 0ec16ca0 adding to a pruned place, which [is expected to fail](backup-places.md#pruning).
+
 ## Fixes after 58dd9710 without a verdict
 
 No independent test has reported on the three fixes for SQLite, those of `restore --at` and of the mirror's memory, or the reading of buckets at a retirement.
+
+## Grants of room (an independent test of 8d000bc7)
+
+On disks of 200 and 256 MiB that another program filled. Each run was made once, unless a count is given. No new loss or wrong answer was found.
+
+- **A close can wait though its room was granted** (`close-waits-after-compaction-takes-its-room`: shows 20 of 20, and the control passes). Compaction frees the rest of a piece that is being written.
+  The bytes survive a clean stop. In the story that first showed it, 0ec16ca0 refused the close and lost them.
+- **One node full and one down:** a write waits until there is room, and its program can be killed. That is K72, and 0ec16ca0 waits too, also for a small save. Reads, deletes and emptying went on.
+- **P6 held** for SQLite in three modes, git, rsync, saves by backup and in place, and scattered writes, at four levels of free space, on one node and on three. Every database had exactly its confirmed rows.
+  0ec16ca0 accepted scattered writes and lost them at the close, and left a database unreadable after a rollback until there was room.
+- **A cost:** scattered writes that are refused half-way leave a conflict copy, which takes room. The file keeps its old version. Near the brim, more of the later saves were refused than with 0ec16ca0.
+- **Faults:** accepted writes were saved after a full neighbour's restart, beside a paused one, and at a clean stop with every disk full. A cut-off node's write of 8 MiB waited, and was whole afterwards.
+- **Beside 0ec16ca0** a close waits for full neighbours, as the manual says, and so does another node's rename of that file. If the writer's node then crashes, the rename goes through with the part that was synced.
+- On a full lone node, a closed database in WAL mode cannot be opened, with either program.
+- Not tried: Samba, NFS, mappings, buckets, power cuts, and disks with over 4 GiB free. The changed e2e tests were read, and not run.
+
+## An independent test of the proof of bytes (18f2328c to dbdc7fa1)
+
+Each run was made once, unless a count is given. No loss or wrong answer was found.
+- **Repeats.** Eight new, changed or fixed stories held 20 times of 20. `new-disk-in-site-of-two-never-catches-up` held 15 times: [a race after `recover`](bugs/token-just-after-recovery-is-refused.md), which is mended.
+- **A regression that a changed test hid:** [backups keep failing](bugs/backup-keeps-failing-for-damaged-save.md) after one bad sector in an unsent save. 0ec16ca0 has it too if the sector lies further back. It is open.
+- **P1, P30: held** in 9 runs at a cut-off site of three. While all nodes saved, one had its packs damaged and its index deleted, one was rolled back and one wiped, in four of the six orders.
+- **A bucket that was dead, or hung,** at a primary of three nodes: new files landed, local saves went on, and an edit of an offloaded file stayed `tentative`. Afterwards `wait` returned, and all nodes had the bytes.
+- **A lost index and bad sectors on a full disk:** the node started, and 5 of 20 files could not be read at first. With room all could, and `verify` passed. 0ec16ca0 did the same.
+- **No false alarm** from `/ready` or `status` under saves on an overloaded machine, with three stalls of 5 s, after a pause of 17 s, or on a full disk. `/ready` also held for an unprivileged node with a private mount, and for 200 requests, 50 at once.
+  A stall of 19 s gave `disk-failed`, which ended by itself.
+- **The price of retiring without a guess:** an absent site's retirement is also refused while another site is away that has saved a file twice without a link. It works when that one is within reach.
+- **After the mend** that story held 20 times of 20, and so did the three with a bad sector. 74 other stories of retirement, buckets, recovery and readiness held. The five scripts whose damage was changed were played only once.
+- **Not tried:** a disk that is throttled and not stalled, a bucket that only some nodes reach, mixed releases, and the e2e tests.
+
+## An independent test of the checked commands, at 5b0b5fef
+
+Each run was made once, by hand, on one node unless it is about the past.
+- **Held:** a mirror's pass killed three times and run twice at once; a killed dry run; `restore` and `restore --at` killed and run twice at once; all of them on a full disk; a mirror as another user; a memory that 0ec16ca0 made.
+  The tree was small, so some kills came after the end. No node was killed within a step.
+- **New, and mended:** a site that was rebuilt, or put back from an old disk, claimed old versions for seconds at which it had shown newer ones (`rebuilt-site-invents-its-past`, `site-on-old-disk-invents-its-past`).
+  Such a second is now refused. That takes level 5, and trusts the other site's clock. A version whose entry was in the backup and whose bytes were not is still dated by its second landing (by reading).
+- **New, and mended:** `--compare` failed for two seconds after a rename over a file (`comparison-fails-after-rename-over-conflict`). A dry run listed each directory whose date would change, with no reason.
+- **New, and allowed:** beyond the retention `--compare` exits 1 for work done in the tree, where 0ec16ca0 exits 0. It says that the history has no proof. This and the new meaning of `.hawser/past` lacked their upgrade steps.
+- **Not tried:** the past at a site that has joined from a seed or a whole state.
+
+## Sets of values
+
+A tester set, removed and promoted attributes and streams at three sites with cuts, with saves by replacement. No value was lost, all sites agreed, and `restore --at` was exact.
+
+- **A wrong answer that 0ec16ca0 lacks:** on a merged thing, a change at one site brought back a value that another had replaced or removed (`merged-folder-regains-replaced-attribute`).
+- Beside 0ec16ca0, only the new program shows a merged folder's copy.
+- Streams were set on the mount, and not through Samba.
+
+## Whole renames
+
+A tester played 20 stories in one case-insensitive fleet of three sites with cuts. The same ran on 0ec16ca0, and on two sites with one program each.
+
+- **No loss**, and all sites agreed, for 12 renames over a file against moves, deletes and edits, four saves under other spellings, and three pairs of saves with backups.
+- One save at each of two sites leaves one copy of the drawing and none of its `.bak`. A second save at one site leaves a copy of the `.bak` too, as in 0ec16ca0.
+- **New, and needless:** beside a site with 0ec16ca0, such a pair of saves leaves an `edit-delete` record on the `.bak`. Its bytes are right.
+  And the replaced file is put back, with a record, even if the mover's site has since deleted its replacer.
+- `restore --at` brought 19 of the 20 folders back exactly. In one it left a copy, as 0ec16ca0 does (`restore-leaves-copy-of-edit-after-skipped-move`).
+- No test change awaits a verdict. The split of the helper in `scale.rs` is as strict.
+- **K40: the argument holds** for where the edit lands, since the two series of calls are the same. That the edit is never silent was not tried.
+- **A program that dies after renaming to its backup: the argument holds.** The calls are those of a user's rename, which must travel and must not be undone.
+- Not tried: `restore --by`, Samba, crashes, and raising the level in a mixed fleet.

@@ -26,6 +26,7 @@ mod release;
 mod rule;
 mod time;
 mod xattr_change;
+mod xattr_values;
 
 pub use access_change::AccessChange;
 pub use acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
@@ -49,6 +50,7 @@ pub use rule::{
 };
 pub use time::Time;
 pub use xattr_change::XattrChange;
+pub use xattr_values::{ValueChange, ValueId, holds_values};
 
 /// Stands for the author of a change where nothing says who that was. Linux gives this number to no user.
 pub const UNKNOWN_USER: u32 = u32::MAX;

@@ -24,6 +24,7 @@ mod log_thread;
 mod machine;
 mod order;
 mod outcome;
+mod planted;
 mod poison;
 mod reclaim;
 mod releases;
@@ -54,8 +55,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use bytes::{
-    BytesError, Cargo, Damage, Departure, FullDisk, RoomSearch, Scrub, Scrubbed, SitePin, blocking,
-    holds_sound,
+    BytesError, Cargo, Damage, Departure, FullDisk, Grant, OnFullDisk, Reclaim, RoomSearch, Scrub, Scrubbed,
+    SitePin, blocking,
 };
 pub use census::{Breakdown, Growing, OverQuota, Quota, Sums};
 pub use changes::{Applied, Cache, Change, Changes};
@@ -63,6 +64,7 @@ pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
 pub use locks::{Family, Fence, Holder, Lock, LostLock, Mode};
 pub use order::Found;
 use order::{Answer, Order, Stamped};
+pub use planted::with_planted_fault;
 pub use poison::{POISON_DIR, Poison, Sort};
 pub use releases::UnknownLevel;
 pub use seed::{disown, found_on_backup, found_on_seed};
@@ -194,6 +196,12 @@ impl Site {
     pub async fn execute(&self, command: Command) -> Result<Reply, Refusal> {
         self.ready().await;
         self.submit_and_show(Order::Replica(command), Cargo::default()).await.into_reply()
+    }
+
+    /// Waits until the present leader's era has begun, so that [`View::cold_start`] shows a recovery that has just been made.
+    pub async fn begin_era(&self) {
+        self.ready().await;
+        self.submit(Order::Nothing).await;
     }
 
     /// Whether this is the first time that `key` has been claimed, in all of the fleet's log that this site holds.

@@ -60,8 +60,12 @@ impl Rereadings {
 impl FileSystem {
     /// Call it before `editor` reads the first bytes of `file`, which `thread` has opened.
     pub(super) async fn begin_rereading(&self, editor: Editor, thread: u32, name: Address, file: &Item) {
-        let earlier =
-            self.0.editors.lock().sighting(editor, name).filter(|it| !it.is_first_look_at(file.seen));
+        let earlier = {
+            let editors = self.0.editors.lock();
+            // A process that saved this very version has no earlier one, whatever it reads it for.
+            let is_own = editors.processes.has_saved(editor.process, name, file.seen);
+            editors.sighting(editor, name).filter(|it| !is_own && !it.is_first_look_at(file.seen))
+        };
         if let (Some(earlier), &Body::File(content)) = (earlier, &file.body)
             && self.0.site.view().tree().may_hold_foreign_work(file)
         {

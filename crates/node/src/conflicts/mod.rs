@@ -84,7 +84,14 @@ impl Node {
                 ));
             }
             let is_last = view.conflicts().iter().filter(|it| it.path == conflict.path).count() == 1;
-            decide(caller, &view, &conflict, how).map(|decision| (conflict.path, is_last, decision))
+            let decision = decide(caller, &view, &conflict, how)?;
+            if discards && is_by_path && !listed.has_shown(caller.uid, &conflict.path) {
+                let path = spell(&conflict.path);
+                return Err(format!(
+                    "you have not listed {path} on this node, so this could discard a save that you have not seen\nhint: look first, with `hawser conflicts`"
+                ));
+            }
+            Ok((conflict.path, is_last, decision))
         })?;
         self.carry_out(caller, plan).await?;
         listed.note_settled(caller.uid, &path, is_last);
@@ -92,7 +99,11 @@ impl Node {
     }
 
     pub(crate) async fn carry_out(&self, caller: &Caller, plan: Plan) -> Result<(), String> {
-        match self.site.execute(Command::CarryOut { uid: caller.uid, plan }).await {
+        match self
+            .site
+            .execute(hawser_site::with_planted_fault(Command::CarryOut { uid: caller.uid, plan }))
+            .await
+        {
             Ok(_) => Ok(()),
             Err(Refusal::Call(CallError::Changed | CallError::Exists | CallError::NotFound)) => {
                 Err("somebody changed it at the same moment\nhint: look again, and repeat the command".into())
@@ -275,6 +286,9 @@ fn explain(view: &View, conflict: &Conflict, by: Stamp, who: &mut Who) -> String
         ConflictKind::KeepDelete => format!(
             "{person} deleted it, unaware that another site had settled a conflict by keeping it, or with keys that were revoked. The delete was undone."
         ),
+        ConflictKind::MoveReplace => format!(
+            "{person} moved another file over it, but that move was skipped. So it has not been replaced."
+        ),
         ConflictKind::DirectoryKept => format!(
             "{person} removed this directory while another site was working in it. It stays, with just that work."
         ),
@@ -290,6 +304,10 @@ fn explain(view: &View, conflict: &Conflict, by: Stamp, who: &mut Who) -> String
         ConflictKind::ChangeReplace => format!(
             "{person} renamed it{to} and put a new file in its place, while another site moved it or changed its \
              attributes. That change went to the new file. Check whether it was meant for the renamed one."
+        ),
+        ConflictKind::AttributeAttribute => format!(
+            "{person} set an extended attribute or a stream of it that another site had set too. It has both values, one \
+             under a name with \"(conflict\" in it. `getfattr -d`, or `dir /r` on Windows, lists them."
         ),
         ConflictKind::Recovered => format!(
             "{person} saved it, working from an old backup, long after it had been deleted. That save is kept here."

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use hawser_content::{self as content, Blob, BlobId, Purpose, Saved, Store};
+use hawser_content::{self as content, Blob, BlobId, Purpose, Saved, Scrutiny, Store};
 use hawser_model::{Content, NodeId, codec};
 use hawser_net::{NodeAddr, Service};
 use parking_lot::Mutex;
@@ -15,14 +15,14 @@ use tokio::time::{Instant, sleep};
 
 use super::pull::{Goal, Trouble};
 use super::serve::{self, Keep};
-use super::{BytesError, RETRY, holds_sound};
+use super::{BytesError, RETRY};
 use crate::voters::Proposal;
 use crate::{NodeStatus, Role, Site, address_of, or_wait};
 
 /// A save sends this much unasked. Neighbours pull the rest, at their own pace.
 const OFFERED_BYTES: usize = 1 << 20;
 
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+pub(super) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// How long a save that is on a majority waits for a majority of the [proposed voters](crate::voters) too.
 const PROPOSAL_PATIENCE: Duration = Duration::from_secs(30);
@@ -138,14 +138,14 @@ impl Site {
     }
 
     /// Like [`Self::try_hold`] for many. Returns those that are still not sound here.
-    pub async fn beyond_neighbours(&self, mut contents: Vec<Content>) -> Vec<Content> {
+    pub async fn beyond_neighbours(&self, mut contents: Vec<Content>, scrutiny: Scrutiny) -> Vec<Content> {
         self.mend().await;
         for contents in contents.chunks(CONTENTS_PER_REQUEST) {
             let goals = Vec::from_iter(contents.iter().map(|&content| Goal::Hold(content, Purpose::Repair)));
             let _ = self.pull(goals, Vec::new(), None).await;
         }
         self.with_store(move |store| {
-            contents.retain(|&content| !matches!(holds_sound(store, content), Ok(true)));
+            contents.retain(|&content| !store.prove(content, scrutiny).is_proven());
             contents
         })
         .await
@@ -255,7 +255,7 @@ impl Site {
 
 /// The nodes that are worth waiting for. One that is down may come back, unless a newcomer is taking
 /// its place: that one then answers for it, and cannot vote for as long as it is too full.
-fn may_yet_hold(nodes: &[NodeStatus], has_refused: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+pub(super) fn may_yet_hold(nodes: &[NodeStatus], has_refused: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
     let (refused, rest): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| has_refused(node.member.id));
     let replaced = refused.iter().filter(|node| !node.voter).count();
     let (down, up): (Vec<_>, Vec<_>) =
