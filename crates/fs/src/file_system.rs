@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use hawser_content::Space;
 use hawser_model::Time;
-use hawser_site::{Change, Fence, Position, Site, View};
+use hawser_site::{Change, Position, Site, View};
 use hawser_tree::{At, Event, Ino, Item};
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
@@ -30,7 +30,6 @@ use crate::names::listing::{DirHandle, ListingMemory};
 use crate::names::nameless::Nameless;
 use crate::names::respelling::LastLookups;
 use crate::open::autosave::autosave;
-use crate::open::comeback::watch_for_comeback;
 use crate::open::file::OpenFile;
 use crate::open::handles::{Handle, Handles};
 use crate::open::own_side::Runs;
@@ -91,8 +90,6 @@ pub(crate) struct Shared {
     pub editors: Mutex<Editors>,
     pub links: Mutex<Links>,
     pub writers: Mutex<Writers>,
-    /// How often this node had lost something when it last [took up its rewrites](crate::open::comeback).
-    pub taken_up_at: Mutex<Fence>,
     pub last_lookups: Mutex<LastLookups>,
     pub searches: Mutex<Searches>,
     pub documents: Mutex<Documents>,
@@ -162,7 +159,6 @@ impl FileSystem {
             handles: Handles::new(),
             dir_handles: Handles::new(),
             writers: Mutex::new(Writers::new()),
-            taken_up_at: Mutex::default(),
             listings: ListingMemory::default(),
             indexes: IndexMemory::default(),
             last_lookups: Mutex::new(LastLookups::new()),
@@ -183,7 +179,6 @@ impl FileSystem {
             found: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
             _tasks: {
                 tasks.spawn(autosave(shared.clone()));
-                tasks.spawn(watch_for_comeback(shared.clone()));
                 tasks.spawn(clear_up_after_dead_nodes(shared.clone()));
                 tasks.spawn(lock_mappings(shared.clone()));
                 tasks
@@ -204,6 +199,14 @@ impl FileSystem {
     /// Has the kernel take the file's size anew and drop its pages, in a moment, if they [need that](crate::open::pages).
     pub(crate) fn refresh(&self, file: &OpenFile) {
         self.0.refresh.get().inspect(|refresh| refresh(file.ino));
+    }
+
+    pub(crate) fn has_neighbours(&self) -> bool {
+        self.0.site.log().group().borrow().nodes.len() > 1
+    }
+
+    pub(crate) fn item_at(&self, at: &At) -> Option<Item> {
+        self.0.site.view().lookup(at.dir, &at.name).ok()
     }
 
     pub(crate) fn remember(&self, position: Position, item: &Item, at: At) {

@@ -42,6 +42,8 @@ impl Level {
     pub const SETS_OF_VALUES: Self = Self(5);
     /// Adds [`crate::Action::OnFork`].
     pub const WORD_ON_FORKS: Self = Self(4);
+    /// Adds the holds that a node's silence only suspends, and the calls that make copies of unfinished files.
+    pub const UNFINISHED_FILES: Self = Self(5);
     /// Adds the messages by which a site's nodes set room aside for each other's writes.
     pub const GRANTS: Self = Self(5);
     /// Adds [`crate::Action::Replace`], [`crate::Action::PutBack`], [`crate::Action::Respell`] and [`crate::Action::RenamedFrom`].

@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use super::annex;
 use super::cache::KernelCache;
 use super::calls::Nature::{Change, Query, Write};
+use super::calls::begin_call;
 use super::calls::{Calls, Nature};
 use super::convert::{self, bytes, caller, errno};
 use super::detours::DetourLinks;
@@ -76,6 +77,7 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn lookup(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        begin_call("lookup", ino(parent));
         if self.is_annexed(parent, name) {
             return self.find_in_annex(req, parent, name, reply);
         }
@@ -92,6 +94,7 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn getattr(&self, req: &Request, id: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        begin_call("getattr", ino(id));
         if annex::has(id) {
             return self.examine_in_annex(id, reply);
         }
@@ -107,6 +110,7 @@ impl fuser::Filesystem for Adapter {
         drop_set_id: bool,
         reply: ReplyAttr,
     ) {
+        begin_call("setattr", ino(id));
         if annex::has(id) {
             return reply.fail(Errno::ROFS);
         }
@@ -119,6 +123,7 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn readlink(&self, req: &Request, id: INodeNo, reply: ReplyData) {
+        begin_call("readlink", ino(id));
         if annex::has(id) {
             return self.read_link_in_annex(req, id, reply);
         }
@@ -144,6 +149,7 @@ impl fuser::Filesystem for Adapter {
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
+        begin_call("mknod", ino(parent));
         self.make(req, parent, name, convert::body(kind, device), (mode.bits(), umask), reply)
     }
 
@@ -158,6 +164,7 @@ impl fuser::Filesystem for Adapter {
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
+        begin_call("mkdir", ino(parent));
         self.make(req, parent, name, Ok(Body::Directory), (mode.bits(), umask), reply)
     }
 
@@ -171,6 +178,7 @@ impl fuser::Filesystem for Adapter {
         _: &[SecurityContext],
         reply: ReplyEntry,
     ) {
+        begin_call("symlink", ino(parent));
         self.make(
             req,
             parent,
@@ -182,6 +190,7 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn unlink(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        begin_call("unlink", ino(parent));
         if self.is_annexed(parent, name) {
             return reply.fail(Errno::ROFS);
         }
@@ -194,6 +203,7 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn rmdir(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        begin_call("rmdir", ino(parent));
         if self.is_annexed(parent, name) {
             return reply.fail(Errno::ROFS);
         }
@@ -211,6 +221,7 @@ impl fuser::Filesystem for Adapter {
         _: Option<Owner>,
         reply: ReplyEmpty,
     ) {
+        begin_call("rename", ino(parent));
         if self.is_annexed(parent, name) || self.is_annexed(to, to_name) {
             return reply.fail(Errno::ROFS);
         }
@@ -235,10 +246,12 @@ impl fuser::Filesystem for Adapter {
         _: &[SecurityContext],
         reply: ReplyCreate,
     ) {
+        begin_call("create", ino(parent));
         self.create_file(req, parent, name, (mode, umask), (flags, drop_set_id), reply)
     }
 
     fn open(&self, req: &Request, id: INodeNo, flags: OpenFlags, drop_set_id: bool, reply: ReplyOpen) {
+        begin_call("open", ino(id));
         self.open_file(req, id, flags, drop_set_id, reply)
     }
 
@@ -253,13 +266,14 @@ impl fuser::Filesystem for Adapter {
         owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        begin_call("read", ino(id));
         self.read_file(req, (id, fh), (offset, size), owner, reply)
     }
 
     fn write(
         &self,
         req: &Request,
-        _: INodeNo,
+        id: INodeNo,
         fh: FileHandle,
         offset: u64,
         data: &[u8],
@@ -268,6 +282,7 @@ impl fuser::Filesystem for Adapter {
         owner: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
+        begin_call("write", ino(id));
         let (len, data) = (data.len() as u32, Bytes::copy_from_slice(data));
         let append = flags.0 & libc::O_APPEND != 0 && !how.contains(WriteFlags::FUSE_WRITE_CACHE);
         let edit = if append { Edit::Append(data) } else { Edit::Write { offset, data } };
@@ -289,13 +304,14 @@ impl fuser::Filesystem for Adapter {
     fn fallocate(
         &self,
         req: &Request,
-        _: INodeNo,
+        id: INodeNo,
         fh: FileHandle,
         offset: u64,
         len: u64,
         how: FallocateFlags,
         reply: ReplyEmpty,
     ) {
+        begin_call("fallocate", ino(id));
         let (caller, range) = (caller(req), offset..offset + len);
         let keep_size = how.contains(FallocateFlags::FALLOC_FL_KEEP_SIZE);
         let zero =
@@ -314,6 +330,7 @@ impl fuser::Filesystem for Adapter {
         whence: Whence,
         reply: ReplyLseek,
     ) {
+        begin_call("lseek", ino(id));
         if annex::has(id) {
             return self.seek_in_annex(id, offset, whence, reply);
         }
@@ -324,10 +341,12 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn flush(&self, req: &Request, id: INodeNo, fh: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        begin_call("flush", ino(id));
         self.close_file(req, id, fh, owner, reply)
     }
 
     fn fsync(&self, req: &Request, id: INodeNo, fh: FileHandle, _data_only: bool, reply: ReplyEmpty) {
+        begin_call("fsync", ino(id));
         if annex::has(id) {
             return reply.ok();
         }
@@ -337,7 +356,8 @@ impl fuser::Filesystem for Adapter {
         self.run(req, Change, work, reply, done)
     }
 
-    fn syncfs(&self, req: &Request, _: INodeNo, reply: ReplyEmpty) {
+    fn syncfs(&self, req: &Request, id: INodeNo, reply: ReplyEmpty) {
+        begin_call("syncfs", ino(id));
         let fs = self.fs.clone();
         self.run(req, Query, async move { fs.save_all().await }, reply, done)
     }
@@ -352,10 +372,12 @@ impl fuser::Filesystem for Adapter {
         _: bool,
         reply: ReplyEmpty,
     ) {
+        begin_call("release", ino(id));
         self.release_file(req, id, fh, reply)
     }
 
     fn opendir(&self, req: &Request, id: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
+        begin_call("opendir", ino(id));
         if annex::has(id) {
             return self.open_in_annex(req, id, Access::default(), reply);
         }
@@ -363,6 +385,7 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn readdir(&self, req: &Request, id: INodeNo, fh: FileHandle, offset: u64, reply: ReplyDirectory) {
+        begin_call("readdir", ino(id));
         if annex::has(id) {
             return self.list_in_annex(req, fh, offset, reply);
         }
@@ -382,6 +405,7 @@ impl fuser::Filesystem for Adapter {
 
     /// Every change to a directory was durable when it returned, but for a new file, which is so with its first save.
     fn fsyncdir(&self, req: &Request, id: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        begin_call("fsyncdir", ino(id));
         if annex::has(id) {
             return reply.ok();
         }
@@ -402,10 +426,12 @@ impl fuser::Filesystem for Adapter {
     }
 
     fn getxattr(&self, req: &Request, id: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
+        begin_call("getxattr", ino(id));
         self.get_xattr(req, id, name, room, reply)
     }
 
     fn listxattr(&self, req: &Request, id: INodeNo, room: u32, reply: ReplyXattr) {
+        begin_call("listxattr", ino(id));
         self.list_xattrs(req, id, room, reply)
     }
 
@@ -420,10 +446,12 @@ impl fuser::Filesystem for Adapter {
         drop_set_gid: bool,
         reply: ReplyEmpty,
     ) {
+        begin_call("setxattr", ino(id));
         self.set_xattr(req, id, (name, value), flags, drop_set_gid, reply)
     }
 
     fn removexattr(&self, req: &Request, id: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        begin_call("removexattr", ino(id));
         self.remove_xattr(req, id, name, reply)
     }
 
@@ -438,6 +466,7 @@ impl fuser::Filesystem for Adapter {
         kind: LockType,
         reply: ReplyLock,
     ) {
+        begin_call("getlk", ino(id));
         let lock = LockRequest {
             handle: HandleId(fh.0),
             family: Family::Posix,
@@ -461,6 +490,7 @@ impl fuser::Filesystem for Adapter {
         wait: bool,
         reply: ReplyEmpty,
     ) {
+        begin_call("setlk", ino(id));
         let lock = LockRequest {
             handle: HandleId(fh.0),
             family: Family::Posix,
@@ -482,6 +512,7 @@ impl fuser::Filesystem for Adapter {
         wait: bool,
         reply: ReplyEmpty,
     ) {
+        begin_call("flock", ino(id));
         let lock = LockRequest {
             handle: HandleId(fh.0),
             family: Family::Flock,

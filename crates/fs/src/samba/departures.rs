@@ -7,11 +7,7 @@
 use hawser_model::Content;
 
 use super::opens::ClientOpen;
-use crate::open::file::State;
-use crate::open::handles::Handle;
-use crate::open::progress::Change;
-use crate::open::save::Occasion;
-use crate::{Errno, FileSystem, HandleId, Result};
+use crate::{FileSystem, HandleId, Result};
 
 /// How a handle has ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,7 +39,7 @@ impl FileSystem {
         let end = async || {
             if word == Word::Dropped && handle.may_have_written() {
                 let _breaking_off = self.0.attempts.breaking_off.read().await;
-                let half = self.break_off(&handle).await;
+                let half = self.abandon(&handle).await.map(|(content, began_afresh)| Half { content, began_afresh });
                 self.note_dropped(&handle, samba, half).await;
             }
             word
@@ -68,49 +64,5 @@ impl FileSystem {
     pub(crate) async fn release_descriptor(&self, id: HandleId) -> Result<()> {
         self.end_descriptor(id, Word::Dropped).await;
         self.release(id).await
-    }
-
-    /// The program has gone without closing `handle`. Returns the half of a save that this sets aside, if any.
-    async fn break_off(&self, handle: &Handle) -> Option<Half> {
-        let (file, id) = (&handle.file, handle.id);
-        if !file.state.lock().await.progress.has_changed(id) {
-            return None;
-        }
-        let (turn, mut state) = (self.turn_to_save(file).await, file.state.lock().await);
-        if !self.leaves_half(handle, &state) {
-            return None;
-        }
-        state.progress.set_half_way(id, true);
-        let has_only_grown = state.progress.change() == Change::Grown;
-        let began_afresh = state.progress.began_afresh(id);
-        drop(state);
-        tracing::warn!(ino = file.ino.0, "a client of Samba's has left a file half written");
-        let is_saved = self.save(file, &turn, Occasion::Unasked).await.is_ok();
-        if !is_saved || !has_only_grown {
-            file.state.lock().await.abandoned.entry(id).or_insert(Errno::IO);
-        }
-        if has_only_grown {
-            self.mark_unfinished(handle.uid, file, true).await;
-            // Or its going would take the mark away again.
-            file.state.lock().await.progress.forget(id);
-        }
-        let content = file.state.lock().await.base();
-        self.let_go(handle, &turn).await;
-        is_saved.then_some(Half { content, began_afresh })
-    }
-
-    fn leaves_half(&self, handle: &Handle, state: &State) -> bool {
-        let (progress, id) = (&state.progress, handle.id);
-        let is_partner =
-            |it: &Handle| it.file.ino == handle.file.ino && it.may_write() && it.process != handle.process;
-        // Those who share a file of records have built on one another's, which must not be taken from under them.
-        let is_shared = progress.shares_records(id)
-            || !progress.began_afresh(id) && !self.0.handles.those(is_partner).is_empty();
-        progress.unfinished().any(|writer| writer == id)
-            && (progress.is_half_way(id) || progress.began_afresh(id))
-            && (state.size() > 0 || state.is_emptied())
-            && state.database.is_none()
-            && !is_shared
-            && !handle.file.is_unlinked(&self.0.site, state)
     }
 }

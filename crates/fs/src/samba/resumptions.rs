@@ -20,7 +20,6 @@ use super::wire::Machine;
 use crate::error::{Cause, broken};
 use crate::file_system::now;
 use crate::open::handles::Handle;
-use crate::open::progress::Change;
 use crate::{Edit, FileSystem, HandleId, Result};
 
 const COPIED_AT_ONCE: u64 = 1 << 20;
@@ -67,6 +66,15 @@ impl Overwrite {
                 .filter(|half| (1..=half.size).contains(&offset))
                 .map_or(Bearing::Doubtful, Bearing::Resumes),
         }
+    }
+}
+
+/// Whether `edit` changes any of the bytes that a file of `size` has.
+fn overwrites(edit: &Edit, size: u64) -> bool {
+    match *edit {
+        Edit::Write { offset: from, .. } | Edit::Truncate(from) => from < size,
+        Edit::Zero(ref range) => range.start < size,
+        _ => false,
     }
 }
 
@@ -117,7 +125,7 @@ impl FileSystem {
                     return Err(error);
                 }
             }
-            Bearing::None if Change::by(edit, size) == Change::Rewritten => {
+            Bearing::None if overwrites(edit, size) => {
                 self.note_overwrite(handle, samba, matches!(edit, Edit::Truncate(0))).await
             }
             Bearing::None => {}

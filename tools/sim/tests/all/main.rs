@@ -28,3 +28,4 @@ mod stalls;
 mod story;
 mod succession;
 mod theft;
+mod unfinished;
