@@ -12,6 +12,7 @@
 #include "smbd/smbd.h"
 #include "smbd/globals.h"
 #include "auth.h"
+#include "messages.h"
 #include "lib/tsocket/tsocket.h"
 #include <endian.h>
 #include <sys/un.h>
@@ -66,6 +67,8 @@ struct held {
 // For whom this process has last spoken. It may have several users, and becomes root for any of them.
 static const struct link *last_link;
 static uid_t last_user;
+
+static bool is_administrator_closing;
 
 static void redial_soon(struct link *link);
 
@@ -182,6 +185,13 @@ static int free_link(struct link *link)
     return 0;
 }
 
+static void on_order_to_close(struct messaging_context *messages, void *server, uint32_t type, struct server_id from, DATA_BLOB *order)
+{
+    is_administrator_closing = true;
+    msg_close_file(messages, server, type, from, order);
+    is_administrator_closing = false;
+}
+
 static int hawser_connect(vfs_handle_struct *vfs, const char *service, const char *user)
 {
     struct link *link = talloc(vfs, struct link);
@@ -189,6 +199,9 @@ static int hawser_connect(vfs_handle_struct *vfs, const char *service, const cha
     *link = (struct link){.share = vfs->conn, .socket = -1, .next_handle = 1};
     talloc_set_destructor(link, free_link);
     vfs->data = link;
+    // This takes the place of Samba's own handler.
+    struct smbd_server_connection *server = vfs->conn->sconn;
+    if (server->client) messaging_register(server->msg_ctx, server, MSG_SMB_CLOSE_FILE, on_order_to_close);
     if (dial(link)) return SMB_VFS_NEXT_CONNECT(vfs, service, user);
     DBG_ERR("no Hawser node that knows this module answers for %s. See `hawser status` and the node's log\n", vfs->conn->connectpath);
     hang_up(link);
@@ -300,14 +313,21 @@ static NTSTATUS hawser_create(vfs_handle_struct *vfs, struct smb_request *reques
     return status_of(answer);
 }
 
+// No hook is told why a file is closed. Samba does it unasked in three cases, and marks each first: the connection to the share ends,
+// the session ends, or an administrator closes the file. Each new release's callers of `close_file_free` must be checked for a fourth.
+static bool is_close_asked(const files_struct *fsp)
+{
+    const struct smbXsrv_tcon *share = fsp->conn->tcon;
+    struct smbXsrv_session *session;
+    if (is_administrator_closing || !share || !share->table) return false;
+    return NT_STATUS_IS_OK(get_valid_smbXsrv_session(fsp->conn->sconn->client, fsp->vuid, &session)) && session->table;
+}
+
 // Samba calls this as a close begins: before it deletes, unlocks, or closes the descriptor.
-// No hook is told why it closes. But only a client's CLOSE and `smbcontrol close-share` set `closing`, and the second
-// first marks the share as gone.
 static int hawser_sharemode(vfs_handle_struct *vfs, files_struct *fsp, uint32_t share, uint32_t access)
 {
     struct held *held = VFS_FETCH_FSP_EXTENSION(vfs, fsp);
-    bool is_asked = fsp->fsp_flags.closing && fsp->conn->tcon && NT_STATUS_IS_OK(fsp->conn->tcon->status);
-    if (held && !share && !access) tell(held->link, is_asked ? CLOSED : DROPPED, held->handle);
+    if (held && !share && !access) tell(held->link, is_close_asked(fsp) ? CLOSED : DROPPED, held->handle);
     return 0;
 }
 
