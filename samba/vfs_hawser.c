@@ -29,7 +29,7 @@
 enum verb { HELLO = 1, OPEN, OPENED, CLOSED, DROPPED, GONE, MEANS, SPELL, ACTS };
 enum answer { YES, NO, LATER, UNKNOWN, NO_NODE };
 // Flags of OPEN.
-enum { OVERWRITES = 1, MAY_CREATE = 2 };
+enum { OVERWRITES = 1, MAY_CREATE = 2, MUST_CREATE = 4 };
 
 struct request {
     uint8_t verb, flags;
@@ -282,7 +282,8 @@ static NTSTATUS hawser_create(vfs_handle_struct *vfs, struct smb_request *reques
 {
     struct link *link = link_of(vfs);
     bool overwrites = disposition == FILE_SUPERSEDE || disposition == FILE_OVERWRITE || disposition == FILE_OVERWRITE_IF;
-    struct request it = {.verb = OPEN, .flags = (overwrites ? OVERWRITES : 0) | (disposition == FILE_OPEN ? 0 : MAY_CREATE),
+    uint8_t creates = disposition == FILE_OPEN ? 0 : MAY_CREATE | (disposition == FILE_CREATE ? MUST_CREATE : 0);
+    struct request it = {.verb = OPEN, .flags = (overwrites ? OVERWRITES : 0) | creates,
                          .handle = handle_for(link, request), .access = access, .share = share};
     // Making a name fails if a file has it, whoever has that open.
     it.file = disposition == FILE_CREATE && !name->stream_name ? 0 : file_named(vfs->conn, name);

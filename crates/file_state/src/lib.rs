@@ -165,6 +165,11 @@ impl FileState {
         self.writers.get(&handle).is_some_and(Writer::began_afresh)
     }
 
+    /// Whether it has changed only some records in that time, and has not set out to write the whole file.
+    pub fn keeps_records(&self, handle: HandleId) -> bool {
+        self.writers.get(&handle).is_some_and(Writer::keeps_records)
+    }
+
     /// The handles for whose sake the site holds the file.
     pub fn holders(&self) -> impl Iterator<Item = HandleId> {
         self.those(|it| it.is_held())

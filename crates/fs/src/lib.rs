@@ -31,7 +31,9 @@ pub use attributes::{Metadata, STATE_XATTR, SetMetadata};
 pub use editors::deputies::{AskForReaders, WhoHasRead};
 pub use error::{Errno, Result};
 pub use file_system::{Caller, FileSystem};
-pub use fuse::locate::{Located, locate, mount_point_of, mount_points_in_fstab, overlaps, with_short_path, without_links};
+pub use fuse::locate::{
+    Located, locate, mount_point_of, mount_points_in_fstab, overlaps, with_short_path, without_links,
+};
 pub use fuse::{Covered, EarlyMount, Mount, MountError, MountOptions, mount};
 pub use gate::{Gate, keep_gate};
 pub use hawser_tree::UNFINISHED_XATTR;

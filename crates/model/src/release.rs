@@ -48,7 +48,7 @@ impl Level {
     pub const GRANTS: Self = Self(5);
     /// Adds [`crate::Action::Replace`], [`crate::Action::PutBack`], [`crate::Action::Respell`] and [`crate::Action::RenamedFrom`].
     pub const WHOLE_RENAMES: Self = Self(5);
-    /// Adds share modes between a site's nodes, and the site's notes of what Samba's clients are overwriting.
+    /// Adds share modes between a site's nodes, and the site's notes of the saves that Samba's clients have begun.
     pub const SAMBA_MODULE: Self = Self(5);
 }
 

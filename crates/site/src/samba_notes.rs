@@ -1,4 +1,4 @@
-//! Keeps the mounts' notes of what Samba's clients are overwriting, so that those outlast a node. The site does not read them.
+//! Keeps the mounts' notes of the saves that Samba's clients have begun, so that those outlast a node. The site does not read them.
 
 use hawser_tree::storage::{Rows, Table, decode_row};
 

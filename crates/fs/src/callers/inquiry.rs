@@ -11,9 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::callers::cached_size::cached_size;
 use crate::callers::outputs::{has_mapped, outputs};
 use crate::callers::paths::purpose_of_lookup;
-use crate::callers::process::{
-    has_open, is_reading_link, is_shell_or_flock, mapped_for_writing, may_create,
-};
+use crate::callers::process::{has_open, is_reading_link, is_shell_or_flock, mapped_for_writing, may_create};
 use crate::file_system::{FileSystem, Shared};
 use crate::gate::Device;
 use crate::names::respelling::is_respelling;

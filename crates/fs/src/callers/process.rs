@@ -139,11 +139,6 @@ impl Process {
         (self.pid, self.started_ticks)
     }
 
-    /// Unlike [`Threads::process_of`], this does not wait for a thread that is in `exec`.
-    pub fn has_thread(self, thread: u32) -> bool {
-        thread == self.pid || Path::new(&format!("/proc/{}/task/{thread}", self.pid)).exists()
-    }
-
     /// False only if it has surely ended. This does not read `/proc`, which would wait for a process
     /// that is in `exec`, while that process waits for us to close its files.
     pub fn may_be_running(self) -> bool {

@@ -186,11 +186,12 @@ impl FileSystem {
             return None;
         }
         let began_afresh = state.progress.began_afresh(handle.id);
+        let keeps_records = state.progress.keeps_records(handle.id);
         drop(state);
         // Another program may have read these records and built on them, though it has not written yet.
         let is_partner =
             |it: &Handle| it.file.ino == file.ino && it.may_write() && it.process != handle.process;
-        if !began_afresh && !self.0.handles.those(is_partner).is_empty() {
+        if keeps_records && !self.0.handles.those(is_partner).is_empty() {
             return None;
         }
         // Afterwards the handle may be left with the last finished version.

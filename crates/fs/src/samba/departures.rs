@@ -4,8 +4,6 @@
 //! the kernel those of a Samba that is killed, and Samba's children all that they have inherited.
 //! What was written through a handle that is dropped meets the fate that it would if the node had stopped.
 
-use hawser_model::Content;
-
 use super::opens::ClientOpen;
 use crate::{FileSystem, HandleId, Result};
 
@@ -14,14 +12,6 @@ use crate::{FileSystem, HandleId, Result};
 pub(super) enum Word {
     Closed,
     Dropped,
-}
-
-/// What a handle had made of a file when that was set aside.
-#[derive(Clone, Copy)]
-pub(super) struct Half {
-    pub content: Content,
-    /// It had emptied the file first.
-    pub began_afresh: bool,
 }
 
 impl FileSystem {
@@ -39,8 +29,9 @@ impl FileSystem {
         let end = async || {
             if word == Word::Dropped && handle.may_have_written() {
                 let _breaking_off = self.0.attempts.breaking_off.read().await;
-                let half = self.abandon(&handle).await.map(|(content, began_afresh)| Half { content, began_afresh });
-                self.note_dropped(&handle, samba, half).await;
+                let at = self.0.site.view().tree().locate(handle.file.ino);
+                let half = self.abandon(&handle).await;
+                self.note_dropped(&handle, samba, at, half).await;
             }
             word
         };

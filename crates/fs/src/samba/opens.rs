@@ -39,6 +39,11 @@ impl ClientOpen {
         Arc::new(Self { by, machine, wish, claim: Mutex::default(), descriptors: Mutex::default() })
     }
 
+    /// Such an open goes on with no earlier save.
+    pub(super) fn wants_empty_file(&self) -> bool {
+        self.wish.overwrites || self.wish.must_create
+    }
+
     pub(super) fn give_up_claim(&self) {
         self.claim.lock().take();
     }

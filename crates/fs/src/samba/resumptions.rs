@@ -3,18 +3,18 @@
 //! Invariant: the rest is never written into the old version. It goes into the client's own half if that is all there, and the old version
 //! stays as a conflict copy. Otherwise it is refused, until the client reads the file, empties it or writes all of it.
 //!
-//! The client may come to another node, and this one may have died. So the site has a note of each overwrite, from its first write to its close.
+//! The client may come to another node, and this one may have died. So the site has a note of each save, from its first write to its close.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use hawser_model::{Body, Content, Level, Time, codec};
+use hawser_tree::At;
 use hawser_tree::storage::Key;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
 
-use super::departures::Half;
 use super::opens::Descriptor;
 use super::wire::Machine;
 use crate::error::{Cause, broken};
@@ -26,19 +26,42 @@ const COPIED_AT_ONCE: u64 = 1 << 20;
 /// No program goes on with a save after so long.
 const NOTES_LAST: Duration = Duration::from_secs(7 * 24 * 3600);
 
-/// An overwrite that has not been closed. Its key is the file's place, the user, and a random number.
+/// What a save has done to the bytes that the file had. Each goes further than the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Depth {
+    Lengthened,
+    Patched,
+    /// It has written over the file's start.
+    Overwritten,
+    Emptied,
+}
+
+impl Depth {
+    /// `None` if `edit` is whole by itself, or changes nothing in a file of `size` bytes.
+    fn of(edit: &Edit, size: u64) -> Option<Self> {
+        match *edit {
+            Edit::Append(_) => None,
+            Edit::Truncate(0) => (size > 0).then_some(Self::Emptied),
+            _ if edit.range(size).start == 0 && size > 0 => Some(Self::Overwritten),
+            _ if edit.range(size).start < size => Some(Self::Patched),
+            _ => (edit.reach(size) > size).then_some(Self::Lengthened),
+        }
+    }
+}
+
+/// A save that has not been closed. Its key is the file's place, the user, and a random number.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Overwrite {
+struct Note {
     machine: Machine,
     /// Its number on the node where it was made.
     handle: u64,
     at: Time,
-    began_afresh: bool,
-    /// What has been set aside, and what got the name back. `None` if its writes may have been lost with their node.
+    depth: Depth,
+    /// What has been set aside, and what got the name back, which is empty if nothing did. `None` if its writes may have been lost with their node.
     left: Option<[Content; 2]>,
 }
 
-/// What a client's edit has to do with its [`Overwrite`] that was broken off.
+/// What a client's edit has to do with its [`Note`] that was broken off.
 #[derive(Debug, PartialEq, Eq)]
 enum Bearing {
     /// It goes by the file as it is now, or leaves nothing of that.
@@ -51,30 +74,25 @@ enum Bearing {
     Doubtful,
 }
 
-impl Overwrite {
+impl Note {
     /// `size` is that of the file which the client has now opened. Every open tells it.
     fn bearing(&self, edit: &Edit, size: u64) -> Bearing {
         let (half, offset) = (self.left.map(|[half, _]| half), edit.range(size).start);
         match *edit {
             Edit::Truncate(0) => Bearing::None,
             Edit::Truncate(to) | Edit::Grow(to) if to >= size => Bearing::Open,
+            // All that it may have lost lay beyond the end.
+            _ if half.is_none() && self.depth == Depth::Lengthened && offset <= size => Bearing::None,
             Edit::Truncate(_) => Bearing::Doubtful,
             // A save that began by overwriting begins again like that.
-            _ if offset == 0 && (!self.began_afresh || edit.reach(size) >= size) => Bearing::None,
+            _ if offset == 0 && (self.depth == Depth::Overwritten || edit.reach(size) >= size) => {
+                Bearing::None
+            }
             _ if offset == size && half.is_some_and(|half| half.size != size) => Bearing::None,
             _ => half
                 .filter(|half| (1..=half.size).contains(&offset))
                 .map_or(Bearing::Doubtful, Bearing::Resumes),
         }
-    }
-}
-
-/// Whether `edit` changes any of the bytes that a file of `size` has.
-fn overwrites(edit: &Edit, size: u64) -> bool {
-    match *edit {
-        Edit::Write { offset: from, .. } | Edit::Truncate(from) => from < size,
-        Edit::Zero(ref range) => range.start < size,
-        _ => false,
     }
 }
 
@@ -85,7 +103,7 @@ pub(super) struct Attempt {
     is_clear: bool,
     /// The file's size before an edit whose bearing is [open](Bearing::Open).
     size_before: Option<u64>,
-    note: Option<(Vec<u8>, Overwrite)>,
+    note: Option<(Vec<u8>, Note)>,
 }
 
 #[derive(Default)]
@@ -109,8 +127,10 @@ impl FileSystem {
         let size = handle.file.state.lock().await.base().size;
         let size = samba.attempt.lock().size_before.unwrap_or(size);
         let bearing = match notes.iter().max_by_key(|note| note.at) {
-            Some(note) => self.bearing_now(handle, note, note.bearing(edit, size)).await,
-            None => Bearing::None,
+            Some(note) if !samba.open.wants_empty_file() => {
+                self.bearing_now(handle, note, note.bearing(edit, size)).await
+            }
+            _ => Bearing::None,
         };
         match bearing {
             Bearing::Open => {
@@ -119,16 +139,13 @@ impl FileSystem {
             }
             Bearing::Doubtful => return Err(self.refuse_rest(handle).await),
             Bearing::Resumes(half) => {
-                self.note_overwrite(handle, samba, true).await;
+                self.note_save(handle, samba, Some(Depth::Emptied)).await;
                 if let Err(error) = self.write_again(handle, half, drop_set_id).await {
                     handle.file.state.lock().await.abandoned.insert(handle.id, error);
                     return Err(error);
                 }
             }
-            Bearing::None if overwrites(edit, size) => {
-                self.note_overwrite(handle, samba, matches!(edit, Edit::Truncate(0))).await
-            }
-            Bearing::None => {}
+            Bearing::None => self.note_save(handle, samba, Depth::of(edit, size)).await,
         }
         self.clear(samba, keys).await;
         Ok(())
@@ -160,18 +177,29 @@ impl FileSystem {
         self.set_note(key, None).await;
     }
 
-    pub(super) async fn note_dropped(&self, handle: &Handle, samba: &Descriptor, half: Option<Half>) {
+    /// `half` is what has been set aside of the file, which had the name `at`, and whether the handle had begun with an empty file.
+    pub(super) async fn note_dropped(
+        &self,
+        handle: &Handle,
+        samba: &Descriptor,
+        at: Option<At>,
+        half: Option<(Content, bool)>,
+    ) {
         let Some((key, note)) = samba.attempt.lock().note.take() else { return };
         let rows = self.0.site.fresh().await;
-        let mut state = handle.file.state.lock().await;
-        state.observe(&self.0.site, &rows);
-        let (whole, has_lost_writes) = (state.base(), state.abandoned.contains_key(&handle.id));
-        drop((state, rows));
-        let note = match half.filter(|half| half.content != whole) {
-            Some(Half { content, began_afresh }) => {
-                Some(Overwrite { at: now(), began_afresh, left: Some([content, whole]), ..note })
+        let whole = match at.and_then(|at| rows.lookup(at.dir, &at.name).ok()).map(|item| item.body) {
+            Some(Body::File(content)) => content,
+            _ => Content::EMPTY,
+        };
+        drop(rows);
+        let has_lost_writes = handle.file.state.lock().await.abandoned.contains_key(&handle.id);
+        let note = match half {
+            Some((half, _)) if half == whole => None,
+            Some((half, began_afresh)) => {
+                let depth = if began_afresh { Depth::Emptied } else { note.depth };
+                Some(Note { at: now(), depth, left: Some([half, whole]), ..note })
             }
-            None => (has_lost_writes && half.is_none()).then_some(note),
+            None => has_lost_writes.then_some(note),
         };
         self.set_note(key, note).await;
     }
@@ -195,7 +223,7 @@ impl FileSystem {
     }
 
     /// What is left of a `bearing`, given what has become of the file and of the half since.
-    async fn bearing_now(&self, handle: &Handle, note: &Overwrite, bearing: Bearing) -> Bearing {
+    async fn bearing_now(&self, handle: &Handle, note: &Note, bearing: Bearing) -> Bearing {
         let Some([half, whole]) = note.left.filter(|_| bearing != Bearing::None) else { return bearing };
         let (rows, mut state) = (self.0.site.fresh().await, handle.file.state.lock().await);
         state.observe(&self.0.site, &rows);
@@ -216,8 +244,8 @@ impl FileSystem {
         }
     }
 
-    /// This client's overwrites of the file that no handle is making any more.
-    async fn broken_saves(&self, handle: &Handle, samba: &Descriptor) -> Vec<(Vec<u8>, Overwrite)> {
+    /// This client's saves of the file that no handle is making any more.
+    async fn broken_saves(&self, handle: &Handle, samba: &Descriptor) -> Vec<(Vec<u8>, Note)> {
         if samba.attempt.lock().is_clear {
             return Vec::new();
         }
@@ -226,7 +254,7 @@ impl FileSystem {
             return Vec::new();
         }
         drop(self.0.attempts.breaking_off.write().await);
-        let is_under_way = |(key, note): &(Vec<u8>, Overwrite)| {
+        let is_under_way = |(key, note): &(Vec<u8>, Note)| {
             let has_it = |it: &Descriptor| it.attempt.lock().note.as_ref().is_some_and(|(own, _)| own == key);
             self.0.handles.get(HandleId(note.handle)).is_ok_and(|it| it.samba.as_ref().is_some_and(has_it))
         };
@@ -241,18 +269,20 @@ impl FileSystem {
         (attempt.is_clear, attempt.size_before) = (true, None);
     }
 
-    async fn note_overwrite(&self, handle: &Handle, samba: &Descriptor, began_afresh: bool) {
-        let is_new = samba.attempt.lock().note.is_none();
-        let Some(prefix) = is_new.then(|| self.key_prefix(handle, samba)).flatten() else { return };
-        let key = prefix.number(rand::random()).as_ref().to_vec();
-        let note = Overwrite {
-            machine: samba.open.machine,
-            handle: handle.id.0,
-            at: now(),
-            began_afresh,
-            left: None,
+    /// It costs a round of the site's log only when the save goes deeper than its note says.
+    async fn note_save(&self, handle: &Handle, samba: &Descriptor, depth: Option<Depth>) {
+        let noted = samba.attempt.lock().note.as_ref().map(|(_, note)| note.depth);
+        let Some(depth) = depth.filter(|depth| Some(*depth) > noted) else { return };
+        let Some(prefix) = self.key_prefix(handle, samba) else { return };
+        let note = Note { machine: samba.open.machine, handle: handle.id.0, at: now(), depth, left: None };
+        let key = {
+            let mut attempt = samba.attempt.lock();
+            let key = attempt
+                .note
+                .take()
+                .map_or_else(|| prefix.number(rand::random()).as_ref().to_vec(), |(key, _)| key);
+            attempt.note.insert((key, note)).0.clone()
         };
-        samba.attempt.lock().note = Some((key.clone(), note));
         self.set_note(key, Some(note)).await;
     }
 
@@ -263,20 +293,20 @@ impl FileSystem {
         Some(Key::new().number(at.dir.0).bytes(&name).bytes(b"/").number(samba.open.by.uid.into()))
     }
 
-    fn notes_for(&self, handle: &Handle, samba: &Descriptor) -> Vec<(Vec<u8>, Overwrite)> {
+    fn notes_for(&self, handle: &Handle, samba: &Descriptor) -> Vec<(Vec<u8>, Note)> {
         let mut notes = self.key_prefix(handle, samba).map(|it| self.notes(it.as_ref())).unwrap_or_default();
         notes.retain(|(_, note)| note.machine.may_be(samba.open.machine));
         notes
     }
 
-    fn notes(&self, prefix: &[u8]) -> Vec<(Vec<u8>, Overwrite)> {
+    fn notes(&self, prefix: &[u8]) -> Vec<(Vec<u8>, Note)> {
         let (mut notes, own) = (self.0.site.view().samba_notes(prefix), self.0.attempts.own.lock());
         let own = own.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix));
         notes.extend(own.map(|(key, note)| (key.clone(), note.clone())));
         notes.into_iter().filter_map(|(key, note)| Some((key, codec::decode(&note).ok()?))).collect()
     }
 
-    async fn set_note(&self, key: Vec<u8>, note: Option<Overwrite>) {
+    async fn set_note(&self, key: Vec<u8>, note: Option<Note>) {
         let (site, note) = (&self.0.site, note.as_ref().map(codec::encode));
         self.0.attempts.own.lock().remove(&key);
         if site.view().tree().level() >= Level::SAMBA_MODULE {

@@ -92,7 +92,14 @@ mod tests {
     const EXAMINES: u32 = 0x80;
 
     fn wish(access: u32, share: u8, stream: &str) -> Wish {
-        Wish { access, share: share.into(), overwrites: false, may_create: false, stream: stream.into() }
+        Wish {
+            access,
+            share: share.into(),
+            overwrites: false,
+            may_create: false,
+            must_create: false,
+            stream: stream.into(),
+        }
     }
 
     fn open(access: u32, share: u8, stream: &str) -> ShareMode {

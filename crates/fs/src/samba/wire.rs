@@ -31,6 +31,7 @@ const MAX_TEXT_BYTES: usize = 1024;
 
 const OVERWRITES: u8 = 1;
 const MAY_CREATE: u8 = 2;
+const MUST_CREATE: u8 = 4;
 
 /// A client's computer. Windows keeps its id across connections, also if its address changes, but not across a reboot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +54,7 @@ pub(super) struct Wish {
     pub share: u32,
     pub overwrites: bool,
     pub may_create: bool,
+    pub must_create: bool,
     /// As in `:notes:$DATA`, or empty.
     pub stream: Vec<u8>,
 }
@@ -126,12 +128,13 @@ impl Request {
                 let address = str::from_utf8(&text).ok().and_then(|text| text.parse::<IpAddr>().ok());
                 Self::Hello(Machine { id: number, address: address.map(|it| it.to_canonical()) })
             }
-            (2, _) if flags & !(OVERWRITES | MAY_CREATE) == 0 => {
-                let (overwrites, may_create) = (flags & OVERWRITES != 0, flags & MAY_CREATE != 0);
+            (2, _) if flags & !(OVERWRITES | MAY_CREATE | MUST_CREATE) == 0 => {
+                let [overwrites, may_create, must_create] =
+                    [OVERWRITES, MAY_CREATE, MUST_CREATE].map(|it| flags & it != 0);
                 Self::Open {
                     handle,
                     file,
-                    wish: Wish { access, share, overwrites, may_create, stream: text },
+                    wish: Wish { access, share, overwrites, may_create, must_create, stream: text },
                 }
             }
             (3, Some(file)) if is_bare => Self::Opened { handle, file, access },
@@ -176,8 +179,14 @@ mod tests {
 
     #[tokio::test]
     async fn an_open_is_read_as_the_module_writes_it() {
-        let wish =
-            Wish { access: 2, share: 1, overwrites: true, may_create: false, stream: b":a:$DATA".into() };
+        let wish = Wish {
+            access: 2,
+            share: 1,
+            overwrites: true,
+            may_create: false,
+            must_create: false,
+            stream: b":a:$DATA".into(),
+        };
         let open = Request::Open { handle: 5, file: Some(Ino(9)), wish };
         assert_eq!(read(&message(2, OVERWRITES, 9, b":a:$DATA")).await.unwrap(), (7001, open));
     }
@@ -185,7 +194,7 @@ mod tests {
     #[tokio::test]
     async fn what_is_not_in_the_protocol_is_an_error() {
         let too_long = message(8, 0, 9, &[b'a'; MAX_TEXT_BYTES + 1]);
-        let unknown = [message(0, 0, 9, b""), message(10, 0, 9, b""), message(2, 4, 9, b"")];
+        let unknown = [message(0, 0, 9, b""), message(10, 0, 9, b""), message(2, 8, 9, b"")];
         for bytes in [too_long, message(3, 0, 0, b""), message(4, 0, 9, b"text")].iter().chain(&unknown) {
             assert!(matches!(read(bytes).await, Err(Fault::Broken(_))), "{:?}", &bytes[..4]);
         }
