@@ -5,6 +5,7 @@
 //
 // Bytes and names go through the mount, as for any program. This tells the node what the mount cannot: who opens a file and how,
 // whether a handle was closed or dropped, and which file a rename or delete is meant for. It decides nothing.
+// In turn it passes on to clients what other nodes and sites have changed.
 // Each request is answered before Samba goes on, so the node has it before the calls that it explains.
 // crates/fs/src/samba/wire.rs defines the messages.
 
@@ -14,6 +15,7 @@
 #include "auth.h"
 #include "messages.h"
 #include "lib/tsocket/tsocket.h"
+#include "librpc/gen_ndr/notify.h"
 #include <endian.h>
 #include <sys/un.h>
 #include <sys/xattr.h>
@@ -25,9 +27,12 @@
 #define MAX_TEXT_BYTES 1024
 #define ASK_AGAIN_US 20000
 #define REDIAL_US 100000
+// Then the client's requests have their turn.
+#define NEWS_AT_ONCE 256
+#define NEWS_PAUSE_US 1000
 
-enum verb { HELLO = 1, OPEN, OPENED, CLOSED, DROPPED, GONE, MEANS, SPELL, ACTS };
-enum answer { YES, NO, LATER, UNKNOWN, NO_NODE };
+enum verb { HELLO = 1, OPEN, OPENED, CLOSED, DROPPED, GONE, MEANS, SPELL, ACTS, SEEKS, NEWS };
+enum answer { YES, NO, LATER, UNKNOWN, HAS_NEWS, NO_NODE };
 // Flags of OPEN.
 enum { OVERWRITES = 1, MAY_CREATE = 2, MUST_CREATE = 4 };
 
@@ -37,6 +42,16 @@ struct request {
     uint32_t user;
     uint64_t handle, file;
     uint32_t access, share;
+};
+
+struct reply {
+    uint16_t answer, text_bytes;
+};
+
+struct news {
+    uint64_t handle;
+    uint32_t action, filter;
+    char name[MAX_TEXT_BYTES];
 };
 
 // An open that the node has yet to allow or refuse. It goes with its SMB request.
@@ -49,10 +64,13 @@ struct deferral {
 
 // One for each connection to the share.
 struct link {
+    vfs_handle_struct *vfs;
     connection_struct *share;
     int socket;
     // Waits for the node to go, or for the moment to try it again.
     void *event;
+    struct tevent_timer *news_timer;
+    struct tevent_immediate *search_end;
     // Handles below `first_handle` were opened on a node that has gone.
     uint64_t first_handle, next_handle;
     struct deferral *deferrals;
@@ -71,6 +89,7 @@ static uid_t last_user;
 static bool is_administrator_closing;
 
 static void redial_soon(struct link *link);
+static void fetch_news_soon(struct link *link);
 
 static struct link *link_of(vfs_handle_struct *vfs) { return vfs->data; }
 
@@ -105,27 +124,62 @@ static bool receive_all(int socket, void *bytes, size_t size)
     return true;
 }
 
-// `name`, if it is given, gets the name that comes with the answer. `errno` stays as it is.
-static enum answer ask(struct link *link, struct request it, const char *text, char name[NAME_MAX * 3 + 1])
+// `said`, if it is given, gets the text that comes with the answer, and a zero. `errno` stays as it is.
+static enum answer ask_for(struct link *link, struct request it, const char *text, void *said, size_t room)
 {
     size_t text_bytes = text ? strnlen(text, MAX_TEXT_BYTES) : 0;
     struct { struct request head; char text[MAX_TEXT_BYTES]; } message = {.head = {
         it.verb, it.flags, htole16(text_bytes), htole32(user_of(link)), htole64(it.handle), htole64(it.file),
         htole32(it.access), htole32(it.share)}};
-    struct { uint16_t answer, name_bytes; } reply;
+    struct reply reply = {0};
     int saved_errno = errno;
     if (link->socket < 0 || (it.handle && it.handle < link->first_handle)) return NO_NODE;
     if (text) memcpy(message.text, text, text_bytes);
-    bool is_answered = send_all(link->socket, &message, sizeof message.head + text_bytes)
-        && receive_all(link->socket, &reply, sizeof reply)
-        && le16toh(reply.answer) < NO_NODE && le16toh(reply.name_bytes) <= (name ? NAME_MAX * 3 : 0)
-        && (!name || receive_all(link->socket, name, le16toh(reply.name_bytes)));
+    bool is_answered = send_all(link->socket, &message, sizeof message.head + text_bytes);
+    while (is_answered && (is_answered = receive_all(link->socket, &reply, sizeof reply)) && le16toh(reply.answer) == HAS_NEWS)
+        fetch_news_soon(link);
+    size_t said_bytes = le16toh(reply.text_bytes);
+    is_answered = is_answered && le16toh(reply.answer) < HAS_NEWS
+        && (said ? said_bytes < room && receive_all(link->socket, said, said_bytes) : said_bytes == 0);
     if (!is_answered) redial_soon(link);
     errno = saved_errno;
     if (!is_answered) return NO_NODE;
-    if (name) name[le16toh(reply.name_bytes)] = 0;
+    if (said) ((char *)said)[said_bytes] = 0;
     last_link = link, last_user = user_of(link);
     return le16toh(reply.answer);
+}
+
+static enum answer ask(struct link *link, struct request it, const char *text) { return ask_for(link, it, text, NULL, 0); }
+
+static void pass_on(struct link *link, const struct news *news)
+{
+    struct notify_event event = {.action = le32toh(news->action), .path = news->name};
+    for (files_struct *fsp = link->share->sconn->files; fsp; fsp = fsp->next) {
+        struct held *held = fsp->notify ? VFS_FETCH_FSP_EXTENSION(link->vfs, fsp) : NULL;
+        if (!held || held->handle != le64toh(news->handle)) continue;
+        // Samba keeps this type to itself. It begins with the filter that the client has given.
+        if (*(const uint32_t *)fsp->notify & le32toh(news->filter)) notify_callback(link->share->sconn, fsp, timespec_current(), &event);
+        return;
+    }
+}
+
+static void on_news(struct tevent_context *events, struct tevent_timer *timer, struct timeval now, void *data)
+{
+    struct link *link = data;
+    link->news_timer = NULL;
+    for (int count = 0; count < NEWS_AT_ONCE; count++) {
+        struct news news = {0};
+        if (ask_for(link, (struct request){.verb = NEWS}, NULL, &news, sizeof news) != YES) return;
+        pass_on(link, &news);
+    }
+    fetch_news_soon(link);
+}
+
+// Not at once, since Samba may be in the middle of anything.
+static void fetch_news_soon(struct link *link)
+{
+    if (link->news_timer) return;
+    link->news_timer = tevent_add_timer(link->share->sconn->ev_ctx, link, timeval_current_ofs(0, NEWS_PAUSE_US), on_news, link);
 }
 
 // Only root may. A path in a socket's address is short, so this goes by way of a descriptor.
@@ -142,8 +196,15 @@ static int connect_to_node(const char *mount)
     return node;
 }
 
-// The node says nothing unasked, so it has gone.
-static void on_hang_up(struct tevent_context *events, struct tevent_fd *event, uint16_t flags, void *link) { redial_soon(link); }
+// The node has news, or has gone.
+static void on_unasked(struct tevent_context *events, struct tevent_fd *event, uint16_t flags, void *data)
+{
+    struct link *link = data;
+    struct reply reply;
+    ssize_t received = recv(link->socket, &reply, sizeof reply, MSG_DONTWAIT);
+    if (received == sizeof reply && le16toh(reply.answer) == HAS_NEWS) fetch_news_soon(link);
+    else if (received >= 0 || (errno != EAGAIN && errno != EINTR)) redial_soon(link);
+}
 
 static bool dial(struct link *link)
 {
@@ -157,9 +218,9 @@ static bool dial(struct link *link)
     link->socket = connect_to_node(link->share->connectpath);
     unbecome_root();
     char *address = server->remote_address ? tsocket_address_inet_addr_string(server->remote_address, link) : NULL;
-    bool is_welcome = ask(link, hello, address, NULL) == YES;
+    bool is_welcome = ask(link, hello, address) == YES;
     talloc_free(address);
-    if (is_welcome) link->event = tevent_add_fd(server->ev_ctx, link, link->socket, TEVENT_FD_READ, on_hang_up, link);
+    if (is_welcome) link->event = tevent_add_fd(server->ev_ctx, link, link->socket, TEVENT_FD_READ, on_unasked, link);
     return is_welcome && link->event;
 }
 
@@ -196,7 +257,8 @@ static int hawser_connect(vfs_handle_struct *vfs, const char *service, const cha
 {
     struct link *link = talloc(vfs, struct link);
     if (!link) return -1;
-    *link = (struct link){.share = vfs->conn, .socket = -1, .next_handle = 1};
+    *link = (struct link){.vfs = vfs, .share = vfs->conn, .socket = -1, .search_end = tevent_create_immediate(link), .next_handle = 1};
+    if (!link->search_end) return -1;
     talloc_set_destructor(link, free_link);
     vfs->data = link;
     // This takes the place of Samba's own handler.
@@ -211,7 +273,7 @@ static int hawser_connect(vfs_handle_struct *vfs, const char *service, const cha
 
 static void tell(struct link *link, enum verb verb, uint64_t handle)
 {
-    if (handle) ask(link, (struct request){.verb = verb, .handle = handle}, NULL, NULL);
+    if (handle) ask(link, (struct request){.verb = verb, .handle = handle}, NULL);
 }
 
 static int free_deferral(struct deferral *deferral)
@@ -288,7 +350,7 @@ static NTSTATUS hawser_create(vfs_handle_struct *vfs, struct smb_request *reques
     // Making a name fails if a file has it, whoever has that open.
     it.file = disposition == FILE_CREATE && !name->stream_name ? 0 : file_named(vfs->conn, name);
     enum answer answer;
-    while ((answer = ask(link, it, name->stream_name, NULL)) == LATER) {
+    while ((answer = ask(link, it, name->stream_name)) == LATER) {
         if (defer(link, request, it.handle)) return NT_STATUS_SHARING_VIOLATION;
         usleep(ASK_AGAIN_US);
     }
@@ -309,7 +371,7 @@ static NTSTATUS hawser_create(vfs_handle_struct *vfs, struct smb_request *reques
     // Only now is it known which file has the name, and what "as much access as is allowed" has come to.
     it.verb = OPENED, it.flags = 0, it.access = fsp->access_mask;
     it.file = (fsp->base_fsp ? fsp->base_fsp : fsp)->fsp_name->st.st_ex_ino;
-    if ((answer = ask(link, it, NULL, NULL)) == YES) return status;
+    if ((answer = ask(link, it, NULL)) == YES) return status;
     close_file_free(request, result, ERROR_CLOSE);
     return status_of(answer);
 }
@@ -336,7 +398,7 @@ static int hawser_sharemode(vfs_handle_struct *vfs, files_struct *fsp, uint32_t 
 static bool says_what_is_meant(vfs_handle_struct *vfs, const struct smb_filename *name)
 {
     struct request it = {.verb = MEANS, .file = name->fsp ? name->fsp->file_id.inode : 0};
-    if (ask(link_of(vfs), it, NULL, NULL) == YES) return true;
+    if (ask(link_of(vfs), it, NULL) == YES) return true;
     errno = EIO;
     return false;
 }
@@ -360,18 +422,31 @@ static int hawser_rename(vfs_handle_struct *vfs, files_struct *from_dir, const s
 }
 #endif
 
+// Any request ends it.
+static void on_search_end(struct tevent_context *events, struct tevent_immediate *event, void *link)
+{
+    ask(link, (struct request){.verb = ACTS}, NULL);
+}
+
 // After a lookup has missed, Samba would otherwise read the whole directory for another spelling.
 static NTSTATUS hawser_spell(vfs_handle_struct *vfs, files_struct *dir, const char *name, TALLOC_CTX *memory, char **found)
 {
-    char spelling[NAME_MAX * 3 + 1];
+    struct link *link = link_of(vfs);
+    char spelling[MAX_TEXT_BYTES];
     struct stat found_dir;
     // The descriptor may be AT_FDCWD.
     if (fstatat(fsp_get_pathref_fd(dir), "", &found_dir, AT_EMPTY_PATH) != 0) return map_nt_error_from_unix(errno);
-    enum answer answer = ask(link_of(vfs), (struct request){.verb = SPELL, .file = found_dir.st_ino}, name, spelling);
+    enum answer answer = ask_for(link, (struct request){.verb = SPELL, .file = found_dir.st_ino}, name, spelling, sizeof spelling);
     if (answer == NO) return NT_STATUS_OBJECT_NAME_NOT_FOUND;
     if (answer == UNKNOWN) return NT_STATUS_NOT_SUPPORTED;
     if (answer != YES) return status_of(answer);
-    *found = talloc_strdup(memory, spelling);
+    // A search keeps only names that match but for case. So one in another Unicode form goes by the name that was typed, until the search is answered.
+    bool goes_as_typed = dir->dptr && !strequal(name, spelling);
+    if (goes_as_typed) {
+        ask(link, (struct request){.verb = SEEKS, .file = found_dir.st_ino}, name);
+        tevent_schedule_immediate(link->search_end, link->share->sconn->ev_ctx, on_search_end, link);
+    }
+    *found = talloc_strdup(memory, goes_as_typed ? name : spelling);
     return *found ? NT_STATUS_OK : NT_STATUS_NO_MEMORY;
 }
 
@@ -379,7 +454,7 @@ static NTSTATUS hawser_spell(vfs_handle_struct *vfs, files_struct *dir, const ch
 static void say_who_acts(vfs_handle_struct *vfs)
 {
     struct link *link = link_of(vfs);
-    if (last_link != link || last_user != user_of(link)) ask(link, (struct request){.verb = ACTS}, NULL, NULL);
+    if (last_link != link || last_user != user_of(link)) ask(link, (struct request){.verb = ACTS}, NULL);
 }
 
 static int hawser_chmod(vfs_handle_struct *vfs, files_struct *fsp, mode_t mode)

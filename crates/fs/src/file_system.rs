@@ -41,8 +41,8 @@ use crate::open::table::OpenFiles;
 use crate::open::writers::Writers;
 use crate::recent::Recent;
 use crate::samba::Documents;
+use crate::samba::news::Watchers;
 use crate::samba::resumptions::Attempts;
-use crate::samba::searches::Searches;
 use crate::sqlite::{IndexMemory, clear_up_after_dead_nodes};
 use crate::{AskNeighbours, Errno, Gate, Result};
 
@@ -91,7 +91,7 @@ pub(crate) struct Shared {
     pub links: Mutex<Links>,
     pub writers: Mutex<Writers>,
     pub last_lookups: Mutex<LastLookups>,
-    pub searches: Mutex<Searches>,
+    pub watchers: Watchers,
     pub documents: Mutex<Documents>,
     pub attempts: Attempts,
     pub change_times: Mutex<ChangeTimes>,
@@ -162,7 +162,7 @@ impl FileSystem {
             listings: ListingMemory::default(),
             indexes: IndexMemory::default(),
             last_lookups: Mutex::new(LastLookups::new()),
-            searches: Mutex::new(Searches::new()),
+            watchers: Watchers::default(),
             documents: Mutex::default(),
             attempts: Attempts::default(),
             change_times: Mutex::new(ChangeTimes::new()),
@@ -221,12 +221,6 @@ impl FileSystem {
     pub(crate) fn reached_by(&self, rows: &View, ino: Ino) -> Option<(At, bool)> {
         let found = self.0.found.lock().get(&ino).map(|(_, item, at)| (at.clone(), item.is_copy));
         found.or_else(|| Some((rows.tree().locate(ino)?, rows.stat(ino).ok()?.is_copy)))
-    }
-
-    /// Whether the kernel may have an inode under that name.
-    pub(crate) fn may_have_been_found(&self, ino: Ino, at: &At) -> bool {
-        let is_in_kernel = self.0.nameless.lock().is_in_kernel(ino);
-        is_in_kernel && self.0.found.lock().get(&ino).is_none_or(|(.., found_at)| found_at == at)
     }
 
     /// An inode as `rows` show it, or else as it was last seen, and whether it is still shown.

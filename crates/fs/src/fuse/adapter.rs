@@ -194,9 +194,6 @@ impl fuser::Filesystem for Adapter {
         if self.is_annexed(parent, name) {
             return reply.fail(Errno::ROFS);
         }
-        if self.cache.notices.is_herald(req.pid()) {
-            return self.pretend_to_remove(reply);
-        }
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
         let work = async move { fs.unlink(caller, ino(parent), &name).await };
         self.run(req, Change, work, reply, done)
@@ -398,7 +395,6 @@ impl fuser::Filesystem for Adapter {
             return reply.ok();
         }
         self.directory_locks.released(ino(id), HandleId(fh.0));
-        self.cache.notices.released(ino(id), HandleId(fh.0));
         self.fs.release_dir(HandleId(fh.0));
         self.calls.answer_now(|| reply.ok())
     }

@@ -32,7 +32,6 @@ use tokio::task::JoinHandle;
 use super::errands::Errand;
 use super::moves::Mover;
 use super::node_ids::{Directories, REMEMBERED_THREADS};
-use super::notices::Notices;
 use super::vacated::Vacated;
 use crate::file_system::now;
 use crate::open::file::OpenFile;
@@ -60,7 +59,6 @@ pub(super) struct KernelCache {
     /// for any real file, and nobody else knows it.
     secret: String,
     pub mover: Mover,
-    pub notices: Arc<Notices>,
     pub vacated: Arc<Vacated>,
     /// The file that each thread has just found by name, and not opened since.
     pub just_found: Mutex<Recent<u32, Ino>>,
@@ -74,7 +72,6 @@ impl KernelCache {
     pub fn new(fs: FileSystem, mountpoint: &Path) -> Self {
         let secret = format!("{:01$x}", rand::random::<u128>(), MAX_NAME_BYTES + 1);
         let directories = Arc::new(Mutex::new(Directories::new()));
-        let notices = Notices::new(fs.clone());
         let mover = Mover {
             site: fs.0.site.clone(),
             mountpoint: mountpoint.into(),
@@ -83,17 +80,7 @@ impl KernelCache {
         };
         let (vacated, just_found) = (Vacated::new(mover.clone()), Recent::new(REMEMBERED_THREADS).into());
         let (notifier, refreshes) = Default::default();
-        Self {
-            fs,
-            runtime: Handle::current(),
-            secret,
-            mover,
-            notices,
-            vacated,
-            just_found,
-            notifier,
-            refreshes,
-        }
+        Self { fs, runtime: Handle::current(), secret, mover, vacated, just_found, notifier, refreshes }
     }
 
     /// The kernel is about to be given an answer with this inode, which it counts.
@@ -252,7 +239,7 @@ impl Refresh {
 
 impl Cache for KernelCache {
     fn replaced(&self, before: &View, applied: &Applied) {
-        self.notices.replaced(before, applied);
+        self.fs.tell_watchers(before, applied);
         let (nameless, rows) = (&self.fs.0.nameless, self.fs.0.site.view());
         for (_, event) in &applied.events {
             let (Event::Inode(ino) | Event::Unlinked(ino)) = *event else { continue };

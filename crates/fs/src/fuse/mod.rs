@@ -17,7 +17,6 @@ mod locks;
 mod moves;
 mod names;
 pub(crate) mod node_ids;
-mod notices;
 mod replies;
 mod short_reads;
 mod vacated;
@@ -193,7 +192,6 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         if let Ok(device) = device_of(&mountpoint) {
             fs.0.device.get_or_init(|| device);
             watchdog::start(device.1);
-            cache.notices.start(gate.clone());
             tokio::spawn(guard(gate, device, fs.0.can_bypass.load(Ordering::Relaxed), guarded_sender));
         }
         let setting =

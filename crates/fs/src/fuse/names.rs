@@ -34,12 +34,6 @@ impl Adapter {
         } else if parent == INodeNo::ROOT && self.cache.is_secret(&name) {
             return reply.entry(&FOR_EVER, &by_number(), GENERATION);
         }
-        let notices = &self.cache.notices;
-        match notices.is_herald(caller.thread).then(|| notices.pretence(parent, &name)).flatten() {
-            Some(Some(phantom)) => return reply.entry(&TTL, &phantom, GENERATION),
-            Some(None) => return reply.fail(Errno::NOENT),
-            None => {}
-        }
         let (cache, gate_is_up) = (self.cache.clone(), self.gate_is_up());
         if parent == BY_NUMBER {
             let number = str::from_utf8(&name).ok().and_then(|name| name.parse().ok());
@@ -118,10 +112,6 @@ impl Adapter {
 
     pub fn open_dir(&self, req: &Request, id: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
         let (dir, handle) = (ino(id), self.fs.open_dir(ino(id)));
-        if flags.0 & libc::O_DIRECTORY != 0 && self.fs.is_samba(caller(req)) {
-            self.cache.notices.samba_opened(dir, handle);
-            self.fs.0.searches.lock().begin(req.pid(), dir, handle);
-        }
         if flags.0 & libc::O_DIRECTORY != 0 || !self.fs.has_neighbours() {
             return self.calls.answer_now(|| reply.opened(FileHandle(handle.0), FopenFlags::empty()));
         }
@@ -160,19 +150,12 @@ impl Adapter {
     }
 
     pub fn remove_dir(&self, req: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        if self.cache.notices.is_herald(req.pid()) {
-            return self.pretend_to_remove(reply);
-        }
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
         let target = (parent, name.clone());
         let removed = self.directories.lock().begin_change(caller.thread, &target);
         let found = self.found(caller, Vec::new(), removed.id);
         let work = async move { fs.remove_dir_checked(caller, ino(parent), &name, Some(found)).await };
         self.change_names(req, work, target, [(removed, Outcome::Removed)], reply)
-    }
-
-    pub fn pretend_to_remove(&self, reply: ReplyEmpty) {
-        if self.cache.notices.has_found_phantom() { reply.ok() } else { reply.fail(Errno::PERM) }
     }
 
     pub fn move_name(&self, req: &Request, from: Place, to: Place, flags: RenameFlags, reply: ReplyEmpty) {
@@ -214,12 +197,6 @@ impl Adapter {
     ) {
         if self.is_annexed(parent, name) {
             return reply.fail(Errno::ROFS);
-        }
-        if self.cache.notices.is_herald(req.pid()) {
-            return match self.cache.notices.phantom() {
-                Some(phantom) => reply.entry(&TTL, &phantom, GENERATION),
-                None => reply.fail(Errno::PERM),
-            };
         }
         let (fs, caller, name) = (self.fs.clone(), maker(req, umask), bytes(name));
         let (cache, place) = (self.cache.clone(), (parent, name.clone()));

@@ -13,7 +13,6 @@ use super::convert::{bytes, caller};
 use super::node_ids::ino;
 use super::replies::{Reply, answer_xattr, done};
 use crate::Errno;
-use crate::gate::herald::HERALDS_XATTR;
 use crate::samba::socket::HOME_XATTR;
 
 impl Adapter {
@@ -22,9 +21,6 @@ impl Adapter {
             return self.xattr_in_annex(req, id, Some(bytes(name)), room, reply);
         }
         let (fs, name) = (self.fs.clone(), bytes(name));
-        if name == HERALDS_XATTR.as_bytes() && self.cache.notices.is_herald(req.pid()) {
-            return answer_xattr(&[], room, reply);
-        }
         if name == HOME_XATTR {
             return answer_xattr(self.data_dir.as_os_str().as_bytes(), room, reply);
         }
@@ -71,9 +67,6 @@ impl Adapter {
             return reply.fail(Errno::ROFS);
         }
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
-        if name == HERALDS_XATTR.as_bytes() && self.cache.notices.is_herald(caller.thread) {
-            return reply.ok();
-        }
         if name == PROBE_XATTR.as_bytes() {
             let work = async move {
                 fs.answer_probe(ino(id)).await;

@@ -2,13 +2,11 @@
 //!
 //! It [stops the reads](reads) that the kernel would answer by itself. And for a node that has given up root, it
 //! answers [inquiries](Inquiry) about the programs that use the mount, and runs the [errands](Errand) that the node's user may not.
-//! It also has the [herald], and the [stand-ins](stand_ins) for other nodes' locks.
+//! It also has the [stand-ins](stand_ins) for other nodes' locks.
 
 mod alarm;
 mod copies;
 mod flock_starts;
-pub(crate) mod herald;
-mod known_thread;
 mod reads;
 pub(crate) mod stand_ins;
 
@@ -22,7 +20,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread;
 
 use hawser_model::{Name, codec};
-use hawser_tree::{At, Ino};
+use hawser_tree::Ino;
 use nix::sys::signal::{SigSet, Signal};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, StatxFlags, statx};
@@ -30,8 +28,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use self::herald::News;
-use self::known_thread::KnownThread;
 use self::reads::Reads;
 use self::stand_ins::StandIns;
 use crate::Errno;
@@ -56,9 +52,6 @@ enum Request {
     Run(Errand),
     /// The reply is `Option<Permit>`.
     Limit(Vec<Name>, Ino, Permit),
-    /// The reply is `Option<u32>`, with its thread.
-    StartHerald,
-    ActOut(Vec<Name>, At, News),
     /// The reply is `bool`.
     Ping {
         asks_mount: bool,
@@ -131,16 +124,6 @@ impl Gate {
         self.ask(&Request::Limit(path, dir, permit))?
     }
 
-    /// Returns the [herald]'s thread. It blocks.
-    pub(crate) fn start_herald(&self) -> Option<u32> {
-        self.ask(&Request::StartHerald)?
-    }
-
-    /// See [`herald::act_out`]. It blocks.
-    pub(crate) fn act_out(&self, path: Vec<Name>, at: At, news: News) {
-        self.ask::<()>(&Request::ActOut(path, at, news));
-    }
-
     #[expect(unsafe_code, reason = "no crate offers this call safely")]
     pub(crate) fn has_thread(&self, thread: u32) -> bool {
         // SAFETY: signal 0 is not sent. The kernel only looks for that thread in that process.
@@ -183,12 +166,10 @@ struct Duties {
     device: OnceLock<Device>,
     reads: OnceLock<Arc<Reads>>,
     stand_ins: StandIns,
-    herald: OnceLock<Option<KnownThread>>,
 }
 
 impl Duties {
     fn answer(&self, request: Request) -> Vec<u8> {
-        let herald = || self.herald.get_or_init(|| KnownThread::start("herald")).as_ref();
         match request {
             Request::Guard { device, may_bypass } => {
                 self.device.get_or_init(|| device);
@@ -209,12 +190,6 @@ impl Duties {
             // The kernel never answers this call from its cache.
             Request::Ping { asks_mount } => {
                 codec::encode(&(!asks_mount || rustix::fs::statfs(&self.mountpoint).is_ok()))
-            }
-            Request::StartHerald => codec::encode(&herald().map(|herald| herald.id)),
-            Request::ActOut(path, at, news) => {
-                let (path, device) = (beneath(&self.mountpoint, &path), self.device.get().copied());
-                herald().and_then(|it| it.run(move || herald::act_out(&path, device?, &at, news)));
-                codec::encode(&())
             }
         }
     }

@@ -54,7 +54,6 @@ impl FileSystem {
 
     async fn hides_other_spelling(&self, caller: Caller, rows: &View, at: &At, found: &Item) -> bool {
         if found.place.name == at.name || spelling(rows, found) == at.name {
-            self.0.searches.lock().note_true_spelling(caller.thread, at.dir);
             return false;
         }
         // The kernel checks no right to replace what it does not see, and a caller can forge its arguments.
@@ -65,7 +64,7 @@ impl FileSystem {
         // Samba folds case by itself, and takes any name that it finds for the true one. It would report
         // names as they were typed, and refuse this rename as a collision.
         if self.is_samba(caller) {
-            return !self.searches_for_other_form(caller.thread, at, &spelling(rows, found));
+            return !self.is_sought_by_samba(caller, at);
         }
         if found.is_copy {
             return false;

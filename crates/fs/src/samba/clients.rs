@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hawser_tree::Ino;
+use hawser_tree::{At, Ino};
 use parking_lot::{Mutex, RwLock};
 
 use super::opens::ClientOpen;
@@ -38,17 +38,23 @@ struct Said {
     opening: Vec<Arc<ClientOpen>>,
     /// Set from [`Client::means`] until the next request, since the kernel may make one call twice.
     meant: Option<Option<Ino>>,
+    /// Likewise from [`Client::seeks`].
+    sought: Option<(Ino, Vec<u8>)>,
 }
 
 impl Client {
     /// Call it for each request.
     pub(super) fn speaks_for(&self, user: u32) {
         let mut said = self.said.lock();
-        (said.user, said.meant) = (user, None);
+        (said.user, said.meant, said.sought) = (user, None, None);
     }
 
     pub(super) fn means(&self, file: Option<Ino>) {
         self.said.lock().meant = Some(file);
+    }
+
+    pub(super) fn seeks(&self, dir: Ino, name: Vec<u8>) {
+        self.said.lock().sought = Some((dir, name));
     }
 
     pub(super) fn begin_opening(&self, open: Arc<ClientOpen>) {
@@ -134,6 +140,12 @@ impl FileSystem {
 
     pub(crate) fn is_samba(&self, caller: Caller) -> bool {
         self.samba_client(caller).is_some()
+    }
+
+    /// Whether Samba is answering a search for `at`, which must then find its file though that is spelt otherwise.
+    pub(crate) fn is_sought_by_samba(&self, caller: Caller, at: &At) -> bool {
+        let is_it = |(dir, name): &(Ino, Vec<u8>)| *dir == at.dir && name == at.name.as_bytes();
+        self.samba_client(caller).is_some_and(|client| client.said.lock().sought.as_ref().is_some_and(is_it))
     }
 
     /// Call it before any change. It goes by the program's name, which serves only to refuse.

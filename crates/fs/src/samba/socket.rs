@@ -11,13 +11,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hawser_tree::Ino;
-use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep, timeout};
 
 use super::clients::Client;
 use super::departures::Word;
+use super::news::Inbox;
 use super::opens::ClientOpen;
 use super::wire::{Answer, Fault, Machine, Request, Wish};
 use crate::fuse::locate::with_short_path;
@@ -51,15 +52,16 @@ impl Socket {
 
     /// Runs until it is dropped.
     pub async fn serve(self, fs: FileSystem) {
-        let (mut connections, mut sweeper, mut sweeps) =
+        let (mut connections, mut chores, mut sweeps) =
             (JoinSet::new(), JoinSet::new(), interval(SWEEP_EVERY));
         let swept = fs.clone();
-        sweeper.spawn(async move {
+        chores.spawn(async move {
             loop {
                 sweeps.tick().await;
                 swept.forget_old_saves().await;
             }
         });
+        chores.spawn(fs.clone().spread_news());
         loop {
             let accepted = self.listener.accept().await;
             while connections.try_join_next().is_some() {}
@@ -104,6 +106,7 @@ struct Connection {
     fs: FileSystem,
     client: Arc<Client>,
     machine: Machine,
+    inbox: Inbox,
     opens: HashMap<u64, Arc<ClientOpen>>,
     /// The opens that have yet to be allowed or refused, each with the task that finds out.
     deferred: HashMap<u64, (Option<Ino>, JoinSet<Result<Arc<ClientOpen>>>)>,
@@ -122,13 +125,17 @@ impl Connection {
             return Err(Fault::Broken("it has not begun with a greeting"));
         };
         let client = fs.welcome(pid, user);
-        Ok(Self { fs, client, machine, opens: HashMap::new(), deferred: HashMap::new() })
+        Ok(Self { fs, client, machine, inbox: Inbox::new(), opens: HashMap::new(), deferred: HashMap::new() })
     }
 
     async fn serve(&mut self, stream: &mut BufReader<UnixStream>) -> Result<std::convert::Infallible, Fault> {
         let mut answer = Answer::Yes;
         loop {
             stream.write_all(&answer.encode()).await?;
+            tokio::select! {
+                arrived = stream.fill_buf() => arrived.map(drop)?,
+                () = self.inbox.wait_to_announce() => stream.write_all(&Answer::HasNews.encode()).await?,
+            }
             let (user, request) = Request::read(stream).await?;
             self.client.speaks_for(user);
             answer = self.answer(user, request).await?;
@@ -145,6 +152,7 @@ impl Connection {
             Request::Opened { handle, file, access } => {
                 let open = known(handle)?;
                 self.client.end_opening(&open);
+                self.inbox.watch(&self.fs, handle, file);
                 return Ok(self
                     .fs
                     .confirm_open(&open, file, access)
@@ -157,6 +165,7 @@ impl Connection {
             Request::Gone(handle) => {
                 self.let_go(&known(handle)?).await;
                 self.opens.remove(&handle);
+                self.inbox.unwatch(handle);
             }
             Request::Means(file) => self.client.means(file),
             Request::Spell(dir, name) => {
@@ -167,6 +176,8 @@ impl Connection {
                 });
             }
             Request::Acts => {}
+            Request::Seeks(dir, name) => self.client.seeks(dir, name),
+            Request::News => return Ok(self.inbox.take().map_or(Answer::No, Answer::News)),
         }
         Ok(Answer::Yes)
     }

@@ -12,7 +12,7 @@
 //! | 4, 4 | SMB's access mask and share mode |
 //! | The rest | The text |
 //!
-//! An answer has two bytes for its kind, two for the length of a name, and that name.
+//! An answer has two bytes for its kind, two for the length of a text, and that text. The node says only [one thing](Answer::HasNews) unasked.
 
 use std::net::IpAddr;
 
@@ -21,6 +21,7 @@ use hawser_tree::Ino;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use super::news::News;
 use crate::fuse::node_ids::ino;
 
 /// It is in the flags of a greeting. Raise it with any change to the messages.
@@ -79,6 +80,10 @@ pub(super) enum Request {
     Spell(Ino, Vec<u8>),
     /// Only says who the user is.
     Acts,
+    /// Samba is answering a search for this name, which this directory has in another Unicode form. It would not take that for a match.
+    Seeks(Ino, Vec<u8>),
+    /// What is the next change in a directory that the client has open? [`Answer::No`] if there is none.
+    News,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -89,6 +94,10 @@ pub(super) enum Answer {
     Later,
     /// Samba has to find out for itself.
     Unknown,
+    /// Its text has eight bytes for the handle, four for SMB's action, four for the bits of SMB's filter that it matches, and the name.
+    News(News),
+    /// It is no answer, and may come before one. The module then asks for news until there is none.
+    HasNews,
 }
 
 /// Why a connection is ended.
@@ -144,6 +153,8 @@ impl Request {
             (7, _) if is_bare => Self::Means(file),
             (8, Some(dir)) if flags == 0 => Self::Spell(dir, text),
             (9, _) if is_bare => Self::Acts,
+            (10, Some(dir)) if flags == 0 => Self::Seeks(dir, text),
+            (11, _) if is_bare => Self::News,
             _ => return Err(Fault::Broken("a request is not in the protocol")),
         };
         Ok((user, request))
@@ -151,15 +162,20 @@ impl Request {
 }
 
 impl Answer {
-    pub fn encode(&self) -> Vec<u8> {
-        let (kind, name): (u16, &[u8]) = match self {
-            Self::Yes => (0, &[]),
+    pub fn encode(self) -> Vec<u8> {
+        let (kind, text): (u16, Vec<u8>) = match self {
+            Self::Yes => (0, Vec::new()),
             Self::Spelt(name) => (0, name),
-            Self::No => (1, &[]),
-            Self::Later => (2, &[]),
-            Self::Unknown => (3, &[]),
+            Self::News(News { handle, change, name }) => {
+                let [action, filter] = change.action_and_filter().map(u32::to_le_bytes);
+                (0, [&handle.to_le_bytes()[..], &action, &filter, &name].concat())
+            }
+            Self::No => (1, Vec::new()),
+            Self::Later => (2, Vec::new()),
+            Self::Unknown => (3, Vec::new()),
+            Self::HasNews => (4, Vec::new()),
         };
-        [&kind.to_le_bytes(), &(name.len() as u16).to_le_bytes(), name].concat()
+        [&kind.to_le_bytes()[..], &(text.len() as u16).to_le_bytes(), &text].concat()
     }
 }
 
@@ -194,7 +210,7 @@ mod tests {
     #[tokio::test]
     async fn what_is_not_in_the_protocol_is_an_error() {
         let too_long = message(8, 0, 9, &[b'a'; MAX_TEXT_BYTES + 1]);
-        let unknown = [message(0, 0, 9, b""), message(10, 0, 9, b""), message(2, 8, 9, b"")];
+        let unknown = [message(0, 0, 9, b""), message(12, 0, 9, b""), message(2, 8, 9, b"")];
         for bytes in [too_long, message(3, 0, 0, b""), message(4, 0, 9, b"text")].iter().chain(&unknown) {
             assert!(matches!(read(bytes).await, Err(Fault::Broken(_))), "{:?}", &bytes[..4]);
         }
