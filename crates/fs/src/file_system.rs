@@ -41,6 +41,7 @@ use crate::open::table::OpenFiles;
 use crate::open::writers::Writers;
 use crate::recent::Recent;
 use crate::samba::Documents;
+use crate::samba::clients::Clients;
 use crate::samba::news::Watchers;
 use crate::samba::resumptions::Attempts;
 use crate::sqlite::{IndexMemory, clear_up_after_dead_nodes};
@@ -91,6 +92,7 @@ pub(crate) struct Shared {
     pub links: Mutex<Links>,
     pub writers: Mutex<Writers>,
     pub last_lookups: Mutex<LastLookups>,
+    pub samba_clients: Clients,
     pub watchers: Watchers,
     pub documents: Mutex<Documents>,
     pub attempts: Attempts,
@@ -162,6 +164,7 @@ impl FileSystem {
             listings: ListingMemory::default(),
             indexes: IndexMemory::default(),
             last_lookups: Mutex::new(LastLookups::new()),
+            samba_clients: Clients::default(),
             watchers: Watchers::default(),
             documents: Mutex::default(),
             attempts: Attempts::default(),

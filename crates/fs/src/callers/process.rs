@@ -1,12 +1,12 @@
 //! Tells processes apart. The kernel names only the calling thread, by a number that it reuses.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Access, AtFlags, CWD, StatxFlags, accessat, statx};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::callers::system_call::{SystemCall, as_owner_if_refused};
 use crate::recent::Recent;
-use crate::samba::clients::Clients;
 
 /// Each takes a descriptor, and there may be twice as many.
 const REMEMBERED_THREADS: usize = 256;
@@ -44,18 +43,18 @@ pub(crate) struct Process {
 /// Which process each of the latest callers belongs to. Reading that costs more than the rest of an open.
 pub(crate) struct Threads {
     latest: Mutex<Recent<u32, Arc<(File, Process)>>>,
-    /// These have said who they are.
-    pub of_samba: Clients,
+    /// These have said who they are. By process id.
+    pub of_samba: RwLock<HashMap<u32, Process>>,
 }
 
 impl Threads {
     pub fn new() -> Self {
-        Self { latest: Recent::new(REMEMBERED_THREADS).into(), of_samba: Clients::default() }
+        Self { latest: Recent::new(REMEMBERED_THREADS).into(), of_samba: RwLock::default() }
     }
 
     /// The process that `thread` belongs to, unless it has ended or is hidden from this one.
     pub fn process_of(&self, thread: u32) -> Option<Process> {
-        let of_samba = |pid| self.of_samba.get(pid).map(|client| client.process);
+        let of_samba = |pid| self.of_samba.read().get(&pid).copied();
         of_samba(thread).or_else(|| self.look_up(thread).map(|it| of_samba(it.pid).unwrap_or(it)))
     }
 

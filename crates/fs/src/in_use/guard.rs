@@ -84,12 +84,14 @@ impl FileSystem {
         let _freed_outside_the_lock = std::mem::replace(&mut *self.0.guard.in_use.write(), in_use.into());
     }
 
+    /// `may_create` says whether the open would have made the file, if the caller has told.
     pub(crate) async fn refuse_if_open_elsewhere(
         &self,
         caller: Caller,
         rows: &View,
         file: Ino,
         access: Access,
+        may_create: Option<bool>,
     ) -> Result<()> {
         let (in_use, refused) = (self.in_use(), &self.0.guard.refused);
         if in_use.elsewhere.is_empty() && refused.lock().is_empty() {
@@ -105,7 +107,7 @@ impl FileSystem {
         let notice = is_for_update.then(|| self.notice_for(caller, rows, file, key, earlier)).flatten();
         let only_updates = is_for_update
             && (notice.is_some() || is_second_try)
-            && self.may_create(caller).await == Some(false);
+            && self.may_create(caller, may_create).await == Some(false);
 
         let mut refused = refused.lock();
         match notice {
@@ -121,8 +123,8 @@ impl FileSystem {
     }
 
     /// The kernel keeps `O_CREAT` to itself if the file is there.
-    async fn may_create(&self, caller: Caller) -> Option<bool> {
-        match self.samba_may_create(caller) {
+    async fn may_create(&self, caller: Caller, said: Option<bool>) -> Option<bool> {
+        match said {
             None => self.ask(Inquiry::MayCreate { thread: caller.thread }, DESCRIPTORS_KNOWN_WITHIN).await,
             said => said,
         }

@@ -55,7 +55,7 @@ impl FileSystem {
             self.admit_workstations(caller, ino, rights)?;
         }
         self.admit_samba_to(caller, ino, access).await?;
-        self.refuse_if_open_elsewhere(caller, &rows, ino, access).await?;
+        self.refuse_if_open_elsewhere(caller, &rows, ino, access, self.samba_may_create(caller)).await?;
         let claim = match Use::of(access) {
             Some(wanted) => Some(self.claim(ino, wanted, Program::of(caller.uid, process)).await?),
             None => None,

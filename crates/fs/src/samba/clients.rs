@@ -88,7 +88,7 @@ pub(crate) struct Clients {
 }
 
 impl Clients {
-    pub fn get(&self, pid: u32) -> Option<Arc<Client>> {
+    fn get(&self, pid: u32) -> Option<Arc<Client>> {
         self.greeted.read().get(&pid).map(|(client, _)| client.clone())
     }
 
@@ -104,13 +104,14 @@ impl Clients {
 
 impl FileSystem {
     pub(super) fn welcome(&self, pid: u32, user: u32) -> Arc<Client> {
-        let (clients, process) = (&self.0.threads.of_samba, Process::of_samba(pid));
+        let (clients, process) = (&self.0.samba_clients, Process::of_samba(pid));
         let successors = Mutex::new(Recent::new(REMEMBERED_RENAMES));
         let new = (Arc::new(Client { process, said: Mutex::default(), successors }), 0);
         let mut greeted = clients.greeted.write();
         let mut entry = greeted.remove(&pid).filter(|(known, _)| known.process == process).unwrap_or(new);
         entry.1 += 1;
         let client = greeted.entry(pid).or_insert(entry).0.clone();
+        self.0.threads.of_samba.write().insert(pid, process);
         drop(greeted);
         client.speaks_for(user);
         *clients.complained_at.lock() = None;
@@ -118,24 +119,25 @@ impl FileSystem {
     }
 
     pub(super) fn dismiss(&self, client: &Arc<Client>) {
-        let (pid, mut greeted) = (client.process.pid(), self.0.threads.of_samba.greeted.write());
+        let (pid, mut greeted) = (client.process.pid(), self.0.samba_clients.greeted.write());
         if let Some((_, connections)) = greeted.get_mut(&pid).filter(|(known, _)| Arc::ptr_eq(known, client))
         {
             *connections -= 1;
             if *connections == 0 {
                 greeted.remove(&pid);
+                self.0.threads.of_samba.write().remove(&pid);
             }
         }
     }
 
     /// Whether [`MODULE_IS_MISSING`] applies.
     pub fn has_refused_samba(&self) -> bool {
-        self.0.threads.of_samba.complained_at.lock().is_some_and(|at| at.elapsed() < COMPLAIN_FOR)
+        self.0.samba_clients.complained_at.lock().is_some_and(|at| at.elapsed() < COMPLAIN_FOR)
     }
 
     /// The client whose requests `caller` serves. Samba's other threads only read and write.
     pub(super) fn samba_client(&self, caller: Caller) -> Option<Arc<Client>> {
-        self.0.threads.of_samba.get(caller.thread)
+        self.0.samba_clients.get(caller.thread)
     }
 
     pub(crate) fn is_samba(&self, caller: Caller) -> bool {
@@ -151,7 +153,7 @@ impl FileSystem {
     /// Call it before any change. It goes by the program's name, which serves only to refuse.
     pub(crate) fn refuse_samba_without_module(&self, caller: Caller) -> Result<()> {
         match self.0.threads.process_of(caller.thread).is_some_and(Process::is_smbd_without_module) {
-            true => Err(self.0.threads.of_samba.complain()),
+            true => Err(self.0.samba_clients.complain()),
             false => Ok(()),
         }
     }
@@ -159,7 +161,7 @@ impl FileSystem {
     /// The open for which `caller` opens or makes something, if it is Samba. One process may serve a share without the module too.
     pub(super) fn samba_open(&self, caller: Caller, is_change: bool) -> Result<Option<Arc<ClientOpen>>> {
         match self.samba_client(caller).map(|client| client.opening()) {
-            Some(None) if is_change => Err(self.0.threads.of_samba.complain()),
+            Some(None) if is_change => Err(self.0.samba_clients.complain()),
             None if is_change => self.refuse_samba_without_module(caller).map(|()| None),
             open => Ok(open.flatten()),
         }
@@ -170,13 +172,13 @@ impl FileSystem {
         let Some(client) = self.samba_client(caller) else {
             return self.refuse_samba_without_module(caller).map(|()| None);
         };
-        let meant = client.said.lock().meant.ok_or_else(|| self.0.threads.of_samba.complain())?;
+        let meant = client.said.lock().meant.ok_or_else(|| self.0.samba_clients.complain())?;
         Ok(meant.map(|file| (client, file)))
     }
 
     /// Whose doing a change is. Samba becomes root for a part of what its users ask, such as setting the archive flag.
     pub(crate) fn author_of(&self, by: Program) -> u32 {
-        let client = (by.uid == 0).then(|| self.0.threads.of_samba.get(by.id)).flatten();
+        let client = (by.uid == 0).then(|| self.0.samba_clients.get(by.id)).flatten();
         client.map_or(by.uid, |client| client.said.lock().user)
     }
 }
