@@ -666,8 +666,12 @@ The same reader judged the new control of `retiring-drops-version-of-absent-auth
 `nfs-truncation-counts-as-roots.sh` demanded that `restore --by USER` undo a truncation whose user Ganesha never tells. With the same story it now demands that the log not blame root, that
 the restore fail and name the file, and that `--by '(unknown)'` bring the drawing back. It awaits a verdict.
 
-With Samba's module, these await a verdict:
+## With Samba's module
 
-- `samba-client-that-returns-finds-its-writes.sh` (`emptied`) and `samba-save-after-lost-connection-gets-the-halfs-bytes.sh` (`patched`) make the same calls, and demanded opposite results: that a short write at offset 0 goes into the
-  emptied file, and into the old version. Both now demand that it is refused and leaves the old version whole. The second also demands that it works after a read. Their other cases are as they were.
-- `smb-big-directory.sh`, `scripts/compare-samba` and the benchmark leave `hawser` out of their ext4 share. The first and last left out `glusterfs_fuse`. Nothing that is judged has changed.
+The verdicts are by a developer who wrote none of these changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `samba-client-that-returns-finds-its-writes` (`emptied`), `samba-save-after-lost-connection-gets-the-halfs-bytes` (`patched`) | They demanded that a short write at offset 0 go into the emptied file, and into the old version. Both now demand that it is refused and leaves the old version whole. The second also demands that it works after a read | An allowed trade, of a wrong answer for a refusal. Both empty the file, lose the connection, open it anew and write less than its length at 0, so no server can pass both as they were. The stories and their other cases are unchanged, the refusal must have its exact status, and the first still forbids a needless copy |
+| `smb-big-directory`, `scripts/compare-samba`, the benchmark | They leave `hawser` out of their ext4 share, where the first and last left out `glusterfs_fuse` | As strict. The module refuses a share that is not on the mount, and nothing that is judged has changed |
+| `a_servers_own_connection_to_another_is_no_clients` | Removed with the parser of `/proc/net/tcp` that it tested | Nothing is left to test. `samba-client-that-leaves-finishes-nothing` demands what that parser was for |

@@ -30,8 +30,6 @@ const NOTES_LAST: Duration = Duration::from_secs(7 * 24 * 3600);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 enum Depth {
     Lengthened,
-    Patched,
-    /// It has written over the file's start.
     Overwritten,
     Emptied,
 }
@@ -42,8 +40,7 @@ impl Depth {
         match *edit {
             Edit::Append(_) => None,
             Edit::Truncate(0) => (size > 0).then_some(Self::Emptied),
-            _ if edit.range(size).start == 0 && size > 0 => Some(Self::Overwritten),
-            _ if edit.range(size).start < size => Some(Self::Patched),
+            _ if edit.range(size).start < size => Some(Self::Overwritten),
             _ => (edit.reach(size) > size).then_some(Self::Lengthened),
         }
     }
@@ -84,14 +81,13 @@ impl Note {
             // All that it may have lost lay beyond the end.
             _ if half.is_none() && self.depth == Depth::Lengthened && offset <= size => Bearing::None,
             Edit::Truncate(_) => Bearing::Doubtful,
-            // A save that began by overwriting begins again like that.
-            _ if offset == 0 && (self.depth == Depth::Overwritten || edit.reach(size) >= size) => {
-                Bearing::None
-            }
-            _ if offset == size && half.is_some_and(|half| half.size != size) => Bearing::None,
-            _ => half
-                .filter(|half| (1..=half.size).contains(&offset))
+            _ if offset == 0 && edit.reach(size) >= size => Bearing::None,
+            // Whether it begins again or ends with its header, it may do so on its own half.
+            _ if offset == 0 => half
+                .filter(|half| half.size == size && self.depth < Depth::Emptied)
                 .map_or(Bearing::Doubtful, Bearing::Resumes),
+            _ if offset == size && half.is_some_and(|half| half.size != size) => Bearing::None,
+            _ => half.filter(|half| offset <= half.size).map_or(Bearing::Doubtful, Bearing::Resumes),
         }
     }
 }
