@@ -24,6 +24,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [When an open file is finished](finishing.md)
 - [Which renames are saves](identity.md)
 - [One rule for unread work](unread-work.md)
+- [Records of unread work that last](lasting-records.md)
 - [Whose two seconds](stopwatch.md)
 - [Resolving a conflict saves what it keeps](resolving.md)
 - [No outcome widens access](private-work.md)

@@ -9,7 +9,7 @@ Half saves got the real name, whole ones lost it, and share modes did not cross 
 |---|---|
 | Stock Samba, with no guesses | In a study, 26 of 42 Samba stories then showed a defect |
 | An SMB server in the node | No crate has Kerberos or access lists. Not built |
-| A module, with bytes on the mount and meaning on a socket | Taken. About 520 lines of C, with one `#if` for 4.17 and 4.22 |
+| A module, with bytes on the mount and meaning on a socket | Taken. About 520 lines of C, with two `#if`s for 4.17 and 4.22 |
 
 ## Design
 

@@ -16,6 +16,9 @@
 #include "messages.h"
 #include "lib/tsocket/tsocket.h"
 #include "librpc/gen_ndr/notify.h"
+#if SMB_VFS_INTERFACE_VERSION >= 50
+#include "smbd/smbXsrv_session.h"
+#endif
 #include <endian.h>
 #include <sys/un.h>
 #include <sys/xattr.h>

@@ -48,6 +48,8 @@ impl Level {
     pub const GRANTS: Self = Self(5);
     /// Adds [`crate::Action::Replace`], [`crate::Action::PutBack`], [`crate::Action::Respell`] and [`crate::Action::RenamedFrom`].
     pub const WHOLE_RENAMES: Self = Self(5);
+    /// Adds [`crate::Action::Unread`] and [`crate::Action::Reviewed`].
+    pub const LASTING_RECORDS: Self = Self(5);
     /// Adds share modes between a site's nodes, and the site's notes of the saves that Samba's clients have begun.
     pub const SAMBA_MODULE: Self = Self(5);
 }

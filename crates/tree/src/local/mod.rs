@@ -8,6 +8,7 @@ pub(crate) mod call;
 mod claim;
 mod confine;
 mod defer;
+mod departures;
 mod doubt;
 mod draft;
 mod edit;
@@ -18,10 +19,10 @@ mod life;
 mod namespace;
 mod overtaken;
 mod own_side;
-mod packages;
 mod plan;
 pub(crate) mod rearrange;
 pub(crate) mod regrant;
+mod removals;
 mod renames;
 mod repeat;
 mod replace;
@@ -33,6 +34,7 @@ mod silence;
 pub(crate) mod sketch;
 mod stale;
 mod stall;
+mod supplanted;
 mod twins;
 mod unfinished;
 mod unread;
@@ -47,14 +49,16 @@ pub use doubt::{DraftInDoubt, Hindsight};
 pub(crate) use draft::{Draft, REFILL_MS};
 pub use import::{Imported, Protection, Shipment, placeholder};
 pub use plan::Plan;
+pub use removals::{Removal, Witness};
 pub use seal::MAX_BACKDATING_S;
 pub use stall::{LEAST_REFILL_MS, Stopwatch};
 pub use unread::Unread;
+pub(crate) use unread::lasting_key;
 pub(crate) use unseen::Unseen;
-pub use unseen::{Removal, Witness};
 
 use crate::{Basis, Call, CallError, Ino, Item, NO_NODE, Save, Tree};
 use edit::{Edit, Source};
+use unread::{Agent, Gone};
 
 /// Where sealed drafts go.
 pub trait Journal {
@@ -83,14 +87,14 @@ impl Tree<'_> {
         call: &Call,
         journal: &mut dyn Journal,
     ) -> Result<Option<Item>, CallError> {
-        self.make_call(uid, call, LaterSaves::Dropped, journal)
+        self.make_call(uid, call, (Agent::Program, LaterSaves::Dropped), journal)
     }
 
     fn make_call(
         &mut self,
         uid: u32,
         call: &Call,
-        later_saves: LaterSaves,
+        (agent, later_saves): (Agent, LaterSaves),
         journal: &mut dyn Journal,
     ) -> Result<Option<Item>, CallError> {
         if let Call::Release { ino, node: NO_NODE } = call {
@@ -106,9 +110,9 @@ impl Tree<'_> {
         self.guard_targets(uid, call, journal);
         self.keep_directories(uid, call, journal);
         self.name_heirs(uid, call, journal);
-        self.hold_unseen(uid, call);
+        let ends = self.ends_of(uid, call);
+        self.note_former_paths(call);
         let replaces = self.view().replaced_by(uid, call);
-        let moved_directory = self.note_moved_directories(uid, call);
         let last_save = self.view().save_ended_by(uid, call).map(|(_, last)| last);
         let mut edit = Edit::new(self, uid);
         let ino = edit.dispatch(call)?;
@@ -116,14 +120,18 @@ impl Tree<'_> {
         if later_saves == LaterSaves::Dropped {
             edit.mark_unlinked();
         }
-        let unread = edit.record_unread(call);
-        let (strays, displaced) =
-            (edit.tree.view().strays_among(unread), std::mem::take(&mut edit.displaced));
+        let gone = edit.record_unread(call, agent, &Vec::from_iter(ends.iter().filter_map(|it| it.missed())));
+        let (strays, displaced) = (edit.tree.view().strays_among(&gone), std::mem::take(&mut edit.displaced));
         edit.finish(journal);
-        self.keep_strays(call, strays);
+        self.keep_strays((uid, call), strays, journal);
         replaces.zip(ino).into_iter().for_each(|(read, ino)| self.note_made_way(read, ino));
-        ino.into_iter().for_each(|ino| self.copy_unseen(uid, call, ino, &displaced, journal));
-        self.copy_unseen_elsewhere(uid, call, moved_directory, journal);
+        let vacant = Vec::from_iter(ends.iter().filter_map(|it| it.if_vacant()));
+        ends.into_iter()
+            .for_each(|end| self.settle_end((uid, call, agent), end, (&gone, &displaced), journal));
+        for Gone { missed, routes, .. } in gone {
+            missed.into_iter().for_each(|missed| self.copy_missed(missed, &routes, journal));
+        }
+        vacant.iter().for_each(|at| self.settle_routes((uid, call, agent), at, journal));
         // Sealing may have let another site's delete through, which leaves nothing to return, or an equal
         // file with an older number. The caller needs its own, which alone is sure to end its hold.
         Ok(ino.and_then(|ino| Some(Item { ino, ..self.view().stat(ino).ok()? })))
