@@ -24,8 +24,9 @@ file = cad.open('shared', READ | WRITE); write_at(cad, file, 0, b'NE'); write_at
 is_set_aside shared
 
 must client_does "colleague.write(colleague.open('evicted', WRITE, disposition=5), b'NEW-')"
-net() { lab exec skarv net -s "$config" rpc file "$@" -I 10.42.1.1 -U root%root; }
-must net close "$(net user root | awk '/evicted/ { print $1 }')"
+net() { lab exec skarv net -s "$config" -I 10.42.1.1 -U root%root -- "$@"; }
+must net groupmap add sid=S-1-5-32-544 unixgroup=root type=builtin ntgroup=Administrators
+must net rpc file close "$(net rpc file | awk '/evicted/ { print $1 }')"
 is_set_aside evicted
 
 smb1=("$HAWSER" lab exec skarv smbclient //10.42.1.1/tree -U root%root -m NT1 --option='client min protocol=NT1')
