@@ -33,6 +33,7 @@ Half saves got the real name, whole ones lost it, and share modes did not cross 
 
 - `fsp_flags.closing` as the sign of a client's close. SMB 1 does not set it, so every rewrite became a copy, and it does set it for a logoff.
 - Taking a write at offset 0 for a new beginning. A save that writes its header last then put that on the old version.
+- Waiting for a stream's own close, which `streams_xattr` does not pass on. A file that was made for its stream counted as unfinished, and went. smbtorture's `smb2.streams` found that. Such a file is now finished at once.
 - `preload modules`, to load the module by its path: Samba then never registers its built-in modules, and crashes. The lab redirects `dlopen` instead.
 - Naming a handle's file by its `stat`: `rmdir_internals` refreshes that by path, and a delete after a rename took the newer version too. `file_id` holds.
 - `fstat` on the directory of a lookup: its descriptor can be `AT_FDCWD`.

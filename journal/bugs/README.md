@@ -25,12 +25,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (24)
+## Open, and not reached (21)
 
 - [backup-keeps-failing-for-damaged-save](backup-keeps-failing-for-damaged-save.md): Backups keep failing for a damaged save that has been made again
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
-- [crash-after-directory-sync-publishes-empty-file](crash-after-directory-sync-publishes-empty-file.md): A crash after the sync of a directory gives every site an empty file that nobody saved
 - [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
 - [far-chmod-refuses-owners-nfs-save](far-chmod-refuses-owners-nfs-save.md): Another site's chmod refuses the owner's save through NFS
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
@@ -43,8 +42,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
 - [opened-database-lands-without-its-log](opened-database-lands-without-its-log.md): A database that is opened while its log is on its way lacks commits at other sites until it has crossed again
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
-- [pause-hides-new-file-until-saved](pause-hides-new-file-until-saved.md): After a pause, a file that was only created has no name until it is saved
-- [rename-during-pause-parts-file-from-its-save](rename-during-pause-parts-file-from-its-save.md): A rename during a pause parts a file from its save
 - [saved-copy-lets-old-copy-into-the-name](saved-copy-lets-old-copy-into-the-name.md): If a new conflict copy is saved again, an old one can show under the file's name while a newer version is on its way
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
@@ -52,7 +49,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [twice-renamed-backup-hides-file](twice-renamed-backup-hides-file.md): A file that gets two backup names in turn is missing elsewhere until its bytes arrive
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (875)
+## Fixed (878)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -158,6 +155,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [copy-of-a-copy-has-no-record](copy-of-a-copy-has-no-record.md): A file had a conflict copy's name, and no conflict listed it
 - [copying-to-a-backup-passes-for-reading](copying-to-a-backup-passes-for-reading.md): An editor that copies the file to a backup overwrites an unseen version without a trace
 - [crash-after-delete-and-create-leaves-no-file](crash-after-delete-and-create-leaves-no-file.md): A crash in a save by delete and create leaves no file
+- [crash-after-directory-sync-publishes-empty-file](crash-after-directory-sync-publishes-empty-file.md): A crash after the sync of a directory gives every site an empty file that nobody saved
 - [crash-brings-rotated-log-back-over-its-successor](crash-brings-rotated-log-back-over-its-successor.md): If a node crashes just after a log is rotated, and the new one was not opened to append, both names have the old lines
 - [crash-brings-rotated-log-back](crash-brings-rotated-log-back.md): After a crash during `logrotate`, the old lines were under both names
 - [crash-copies-log-into-conflict-copy](crash-copies-log-into-conflict-copy.md): After a crash, a database's log was copied into its conflict copy
@@ -523,6 +521,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [pause-drops-commits-that-truncate](pause-drops-commits-that-truncate.md): A pause loses unsynced commits of a connection that truncates its journal and never unlocks
 - [pause-drops-confirmed-commits](pause-drops-confirmed-commits.md): A pause loses commits that SQLite has confirmed
 - [pause-drops-exclusive-commits](pause-drops-exclusive-commits.md): A pause lost unsynced commits of a connection that never unlocks
+- [pause-hides-new-file-until-saved](pause-hides-new-file-until-saved.md): After a pause, a file that was only created has no name until it is saved
 - [pause-in-a-save-sends-edit-to-backup](pause-in-a-save-sends-edit-to-backup.md): Another site's edit followed a drawing to its `.bak`, if the node was paused
 - [pause-removes-exclusive-lock-file](pause-removes-exclusive-lock-file.md): An `O_EXCL` lock file vanished with its paused node, and came back
 - [pause-rolls-back-commit-beside-open-query](pause-rolls-back-commit-beside-open-query.md): A pause rolled back a commit that was made beside an open query
@@ -589,6 +588,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [removing-a-silent-node-drops-only-copy](removing-a-silent-node-drops-only-copy.md): Removing a node that was silent dropped the only copy of a file
 - [rename-after-pause-moves-old-version](rename-after-pause-moves-old-version.md): After a pause, renaming a file that was being rewritten moved its old version
 - [rename-before-close-empties-the-file](rename-before-close-empties-the-file.md): Renaming a file before closing it emptied the drawing that it replaced
+- [rename-during-pause-parts-file-from-its-save](rename-during-pause-parts-file-from-its-save.md): A rename during a pause parts a file from its save
 - [rename-kills-directory-moved-elsewhere](rename-kills-directory-moved-elsewhere.md): A directory that another node has moved into another parent can be listed as empty
 - [rename-kills-directory-that-has-moved](rename-kills-directory-that-has-moved.md): A directory that another node had moved was listed as empty on one node
 - [rename-moves-anothers-directory](rename-moves-anothers-directory.md): A rename could give another user's directory a new parent

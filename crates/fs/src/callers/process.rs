@@ -127,11 +127,6 @@ impl Process {
         lineage(self.pid).into_iter().find(|pid| !is_fork(pid)).filter(|pid| *pid != 1).unwrap_or(self.pid)
     }
 
-    /// What tells it from any other process of this boot.
-    pub fn life(self) -> (u32, u64) {
-        (self.pid, self.started_ticks)
-    }
-
     /// False only if it has surely ended. This does not read `/proc`, which would wait for a process
     /// that is in `exec`, while that process waits for us to close its files.
     pub fn may_be_running(self) -> bool {
@@ -235,11 +230,6 @@ pub(crate) fn is_idle(thread: u32) -> Option<bool> {
 
 pub(crate) fn has_ended(pid: u32) -> bool {
     Pid::from_raw(pid as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
-}
-
-/// Whether a [`Process::life`] is surely over. This can wait for a process in `exec`.
-pub(crate) fn is_over(life @ (pid, _): (u32, u64)) -> bool {
-    has_ended(pid) || Process::of_thread(pid).is_some_and(|process| process.life() != life)
 }
 
 /// The ids of a thread's process, of that one's parent, and so on as far as they can be seen. Empty if it is hidden.

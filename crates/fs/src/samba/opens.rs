@@ -64,7 +64,17 @@ impl FileSystem {
     /// Samba has opened `file`, with that `access`.
     pub(super) async fn confirm_open(&self, open: &ClientOpen, file: Ino, access: u32) -> Result<()> {
         let mode = self.mode_of(&Wish { access, ..open.wish.clone() }, file);
-        self.claim_mode(open, file, mode.when_open()).await
+        self.claim_mode(open, file, mode.when_open()).await?;
+        // Each write to a stream is a save. So a file that Samba has made for it must be finished by then.
+        if open.wish.stream_name().is_some() {
+            let descriptors = open.descriptors.lock().clone();
+            for made in descriptors.into_iter().filter_map(|id| self.0.handles.get(id).ok()) {
+                if made.may_have_written() {
+                    self.sync(made.id).await?;
+                }
+            }
+        }
+        Ok(())
     }
 
     fn mode_of(&self, wish: &Wish, file: Ino) -> ShareMode {

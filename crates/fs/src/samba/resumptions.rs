@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
 use hawser_model::{Body, Content, Level, Time, codec};
-use hawser_tree::At;
 use hawser_tree::storage::Key;
+use hawser_tree::{At, Ino};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
@@ -52,6 +52,8 @@ struct Note {
     machine: Machine,
     /// Its number on the node where it was made.
     handle: u64,
+    /// A new file keeps this number when it is set aside.
+    file: Ino,
     at: Time,
     depth: Depth,
     /// What has been set aside, and what got the name back, which is empty if nothing did. `None` if its writes may have been lost with their node.
@@ -225,7 +227,9 @@ impl FileSystem {
         state.observe(&self.0.site, &rows);
         let view = rows.tree();
         let copies = view.locate(state.item.ino).and_then(|at| view.copies_of(at.dir, &at.name).ok());
-        let has_copy = copies.iter().flatten().any(|(_, copy)| copy.body == Body::File(half));
+        let marked = rows.stat(note.file).ok().filter(|_| note.file != handle.file.ino);
+        let mut copies = copies.into_iter().flatten().map(|(_, copy)| copy).chain(marked);
+        let has_copy = copies.any(|copy| copy.body == Body::File(half));
         let is_rival = |it: &Handle| {
             let has_ended = it.samba.as_ref().is_some_and(|samba| samba.word.initialized());
             it.file.ino == handle.file.ino && it.may_write() && it.process != handle.process && !has_ended
@@ -270,7 +274,14 @@ impl FileSystem {
         let noted = samba.attempt.lock().note.as_ref().map(|(_, note)| note.depth);
         let Some(depth) = depth.filter(|depth| Some(*depth) > noted) else { return };
         let Some(prefix) = self.key_prefix(handle, samba) else { return };
-        let note = Note { machine: samba.open.machine, handle: handle.id.0, at: now(), depth, left: None };
+        let note = Note {
+            machine: samba.open.machine,
+            handle: handle.id.0,
+            file: handle.file.ino,
+            at: now(),
+            depth,
+            left: None,
+        };
         let key = {
             let mut attempt = samba.attempt.lock();
             let key = attempt

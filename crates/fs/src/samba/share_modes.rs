@@ -38,7 +38,7 @@ impl ShareMode {
     pub(super) fn of(wish: &Wish, is_on_directory: bool) -> Self {
         let needed = NEEDS.iter().filter(|(bits, _)| wish.access & bits != 0).map(|(_, need)| need);
         let does = needed.fold(if wish.overwrites { WRITE } else { 0 }, |all, need| all | need);
-        let name = wish.stream.split(|byte| *byte == b':').nth(1).filter(|name| !name.is_empty());
+        let name = wish.stream_name();
         let stream =
             name.map(|name| crc32fast::hash(String::from_utf8_lossy(name).to_uppercase().as_bytes()));
         let ends_streams = stream.is_none() && (wish.overwrites || does & DELETE != 0);

@@ -60,6 +60,13 @@ pub(super) struct Wish {
     pub stream: Vec<u8>,
 }
 
+impl Wish {
+    /// `None` if it is for the file's own bytes.
+    pub fn stream_name(&self) -> Option<&[u8]> {
+        self.stream.split(|byte| *byte == b':').nth(1).filter(|name| !name.is_empty())
+    }
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Request {
     /// The first request, and only that.
