@@ -102,14 +102,16 @@ async fn converse(fs: FileSystem, stream: UnixStream) {
     }
 }
 
+/// An open that has yet to be allowed or refused: its file, and the task that finds out.
+type Deferred = (Option<Ino>, JoinSet<Result<Arc<ClientOpen>>>);
+
 struct Connection {
     fs: FileSystem,
     client: Arc<Client>,
     machine: Machine,
     inbox: Inbox,
     opens: HashMap<u64, Arc<ClientOpen>>,
-    /// The opens that have yet to be allowed or refused, each with the task that finds out.
-    deferred: HashMap<u64, (Option<Ino>, JoinSet<Result<Arc<ClientOpen>>>)>,
+    deferred: HashMap<u64, Deferred>,
 }
 
 impl Connection {
