@@ -701,3 +701,13 @@ the restore fail and name the file, and that `--by '(unknown)'` bring the drawin
 ## With the console's twelve faults
 
 | The scene `broken_off` of `browser.py` | It pressed Restore even if the restore had finished before the node was killed. A directory that is all back is no longer listed, so it presses only if files are missing, and then demands that the directory leave the list. The count of 5,000 files is unchanged | Accepted by a reader who wrote neither. It skips only a press that has nothing to do, and demands one thing more |
+
+## With Samba's module
+
+The verdicts are by a developer who wrote none of these changes.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `samba-client-that-returns-finds-its-writes` (`emptied`), `samba-save-after-lost-connection-gets-the-halfs-bytes` (`patched`) | They demanded that a short write at offset 0 go into the emptied file, and into the old version. Both now demand that it is refused and leaves the old version whole. The second also demands that it works after a read | An allowed trade, of a wrong answer for a refusal. Both empty the file, lose the connection, open it anew and write less than its length at 0, so no server can pass both as they were. The stories and their other cases are unchanged, the refusal must have its exact status, and the first still forbids a needless copy |
+| `smb-big-directory`, `scripts/compare-samba`, the benchmark | They leave `hawser` out of their ext4 share, where the first and last left out `glusterfs_fuse` | As strict. The module refuses a share that is not on the mount, and nothing that is judged has changed |
+| `a_servers_own_connection_to_another_is_no_clients` | Removed with the parser of `/proc/net/tcp` that it tested | Nothing is left to test. `samba-client-that-leaves-finishes-nothing` demands what that parser was for |

@@ -39,7 +39,9 @@ use crate::open::table::OpenFiles;
 use crate::open::writers::Writers;
 use crate::recent::Recent;
 use crate::samba::Documents;
-use crate::samba::searches::Searches;
+use crate::samba::clients::Clients;
+use crate::samba::news::Watchers;
+use crate::samba::resumptions::Attempts;
 use crate::sqlite::{IndexMemory, clear_up_after_dead_nodes};
 use crate::{AskNeighbours, Errno, Gate, Result};
 
@@ -87,8 +89,10 @@ pub(crate) struct Shared {
     pub editors: Mutex<Editors>,
     pub writers: Mutex<Writers>,
     pub last_lookups: Mutex<LastLookups>,
-    pub searches: Mutex<Searches>,
+    pub samba_clients: Clients,
+    pub watchers: Watchers,
     pub documents: Mutex<Documents>,
+    pub attempts: Attempts,
     pub change_times: Mutex<ChangeTimes>,
     pub append_runs: Mutex<Runs>,
     pub threads: Threads,
@@ -154,8 +158,10 @@ impl FileSystem {
             listings: ListingMemory::default(),
             indexes: IndexMemory::default(),
             last_lookups: Mutex::new(LastLookups::new()),
-            searches: Mutex::new(Searches::new()),
-            documents: Mutex::new(Documents::new()),
+            samba_clients: Clients::default(),
+            watchers: Watchers::default(),
+            documents: Mutex::default(),
+            attempts: Attempts::default(),
             change_times: Mutex::new(ChangeTimes::new()),
             append_runs: Mutex::new(Runs::new()),
             threads: Threads::new(),
@@ -211,12 +217,6 @@ impl FileSystem {
     pub(crate) fn reached_by(&self, rows: &View, ino: Ino) -> Option<(At, bool)> {
         let found = self.0.found.lock().get(&ino).map(|(_, item, at)| (at.clone(), item.is_copy));
         found.or_else(|| Some((rows.tree().locate(ino)?, rows.stat(ino).ok()?.is_copy)))
-    }
-
-    /// Whether the kernel may have an inode under that name.
-    pub(crate) fn may_have_been_found(&self, ino: Ino, at: &At) -> bool {
-        let is_in_kernel = self.0.nameless.lock().is_in_kernel(ino);
-        is_in_kernel && self.0.found.lock().get(&ino).is_none_or(|(.., found_at)| found_at == at)
     }
 
     /// An inode as `rows` show it, or else as it was last seen, and whether it is still shown.

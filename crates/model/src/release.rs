@@ -50,6 +50,8 @@ impl Level {
     pub const WHOLE_RENAMES: Self = Self(5);
     /// Adds [`crate::Action::Unread`] and [`crate::Action::Reviewed`].
     pub const LASTING_RECORDS: Self = Self(5);
+    /// Adds share modes between a site's nodes, and the site's notes of the saves that Samba's clients have begun.
+    pub const SAMBA_MODULE: Self = Self(5);
 }
 
 /// What a program, or a whole site, can work with. It is in every greeting, so it never gains a field.

@@ -91,6 +91,8 @@ pub enum AlarmKind {
     NotListening,
     /// This node's mount, or the gate that its reads pass, does not answer.
     MountStuck,
+    /// A share on this node's mount lacks Hawser's module, and has been refused a change.
+    SambaWithoutModule,
 }
 
 impl AlarmKind {
@@ -171,6 +173,9 @@ impl Node {
         }
         alarms.extend(self.net.why_not_listening().map(|why| AlarmKind::NotListening.because(why)));
         alarms.extend(self.files_under_mount());
+        if self.fs.get().is_some_and(hawser_fs::FileSystem::has_refused_samba) {
+            alarms.push(AlarmKind::SambaWithoutModule.because(hawser_fs::MODULE_IS_MISSING));
+        }
         alarms.extend(self.burst_alarms(caller, view));
         if let differing @ [_, ..] = &self.site.differing_nodes()[..] {
             let nodes = Vec::from_iter(differing.iter().map(|node| node.address.as_str())).join(", ");

@@ -1,9 +1,11 @@
-/* Preloaded into smbd, which examines every mount of its machine whenever a client connects.
- * The lab's machines share one table of mounts, and those of paused nodes would hold it up. */
-#include <stdio.h>
+/* Preloaded into smbd, which loads modules from one folder only. The lab installs nothing there, so this gives it ours from elsewhere. */
+#define _GNU_SOURCE
+#include <dlfcn.h>
 #include <stdlib.h>
+#include <string.h>
 
-FILE *setmntent(const char *path, const char *mode) {
-    (void)path;
-    return fopen(getenv("HAWSER_LAB_MTAB"), mode);
+void *dlopen(const char *path, int flags) {
+    void *(*real)(const char *, int) = dlsym(RTLD_NEXT, "dlopen");
+    const char *built = getenv("HAWSER_SAMBA_MODULE");
+    return real(built && path && strstr(path, "/vfs/hawser.so") ? built : path, flags);
 }

@@ -14,6 +14,8 @@ use crate::node::Node;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const PORT: u16 = 445;
+/// Names a build of Samba's module that is not installed.
+const MODULE: &str = "HAWSER_SAMBA_MODULE";
 
 /// The accounts of every server, with their user numbers. Each one's password is its name. They exist
 /// only for Samba, so nothing is added to the host.
@@ -29,6 +31,11 @@ impl Lab {
     pub fn share(&self, who: &str, args: &[&str]) -> Result<()> {
         if !self.is_shaped() {
             return Err(Error::Invalid("Samba needs the lab's own network, and so root".into()));
+        }
+        if built_module().is_none() && !is_module_installed() {
+            let advice =
+                "Samba needs Hawser's module: run scripts/build-samba-module, or install hawser-samba";
+            return Err(Error::Invalid(advice.into()));
         }
         self.members(who)?.into_iter().try_for_each(|node| self.start_samba(node, args))
     }
@@ -53,14 +60,14 @@ impl Lab {
         backdated.doing("configure Samba")?;
         write("passwd", passwd())?;
         write("group", format!("root:x:0:\nnogroup:x:65534:\ndesign:x:{SAMBA_GROUP}:\n"))?;
-        write("mtab", format!("tree {} fuse.hawser rw 0 0\n", mount.replace(' ', "\\040")))?;
-        let library = self.launcher.compile(&dir.join("mounts.c"), include_str!("samba.c"))?;
+        let library = self.launcher.compile(&dir.join("module.c"), include_str!("samba.c"))?;
 
         let on_machine = |program: &str| {
             let mut command = self.command(&node.name, program);
             command.env("LD_PRELOAD", format!("libnss_wrapper.so {}", library.display()));
+            command.env_remove(MODULE).envs(built_module().map(|module| (MODULE, module)));
             command.env("NSS_WRAPPER_PASSWD", dir.join("passwd")).env("NSS_WRAPPER_GROUP", dir.join("group"));
-            command.env("HAWSER_LAB_MTAB", dir.join("mtab")).env("SMB_CONF_PATH", &config);
+            command.env("SMB_CONF_PATH", &config);
             command
         };
         let mut script = format!("net setlocalsid {DOMAIN_SID}");
@@ -96,6 +103,23 @@ impl Lab {
         client.args(["--configfile=/dev/null", "--timeout=170"]);
         client
     }
+}
+
+/// The one that [`MODULE`] names, or else that of the source tree in which this program was built or is run.
+fn built_module() -> Option<PathBuf> {
+    let within = |path: PathBuf| {
+        path.ancestors().map(|dir| dir.join("target/samba/hawser.so")).find(|it| it.is_file())
+    };
+    let places = [std::env::current_exe(), std::env::current_dir()];
+    std::env::var_os(MODULE)
+        .map(PathBuf::from)
+        .filter(|it| it.is_file())
+        .or_else(|| places.into_iter().flatten().find_map(within))
+}
+
+fn is_module_installed() -> bool {
+    let mut architectures = fs::read_dir("/usr/lib").into_iter().flatten().flatten();
+    architectures.any(|dir| dir.path().join("samba/vfs/hawser.so").is_file())
 }
 
 /// What keeps one server's files apart from the host's and the other nodes'.

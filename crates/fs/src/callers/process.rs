@@ -1,12 +1,12 @@
 //! Tells processes apart. The kernel names only the calling thread, by a number that it reuses.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Access, AtFlags, CWD, StatxFlags, accessat, statx};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
@@ -18,19 +18,20 @@ use crate::recent::Recent;
 /// Each takes a descriptor, and there may be twice as many.
 const REMEMBERED_THREADS: usize = 256;
 
-const SAMBA_THREADS: usize = 1 << 16;
-
 const LONGEST_LINEAGE: usize = 256;
 
 /// `PF_FORKNOEXEC`, among the flags in `/proc/PID/stat`.
 const FORKED_WITHOUT_EXEC: u64 = 0x40;
 
 /// One life of one process, whichever of its threads is calling.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Process {
     pid: u32,
     started_ticks: u64,
     is_samba: bool,
+    /// It has Samba's name, and has not greeted this node.
+    #[serde(skip)]
+    is_smbd_without_module: bool,
     /// It does not outlive the mount, so this is never stored.
     #[serde(skip)]
     is_nfs_server: bool,
@@ -42,17 +43,22 @@ pub(crate) struct Process {
 /// Which process each of the latest callers belongs to. Reading that costs more than the rest of an open.
 pub(crate) struct Threads {
     latest: Mutex<Recent<u32, Arc<(File, Process)>>>,
-    /// Kept apart, so that other callers cannot crowd an idle client out.
-    of_samba: Mutex<Recent<u32, ()>>,
+    /// These have said who they are. By process id.
+    pub of_samba: RwLock<HashMap<u32, Process>>,
 }
 
 impl Threads {
     pub fn new() -> Self {
-        Self { latest: Recent::new(REMEMBERED_THREADS).into(), of_samba: Recent::new(SAMBA_THREADS).into() }
+        Self { latest: Recent::new(REMEMBERED_THREADS).into(), of_samba: RwLock::default() }
     }
 
     /// The process that `thread` belongs to, unless it has ended or is hidden from this one.
     pub fn process_of(&self, thread: u32) -> Option<Process> {
+        let of_samba = |pid| self.of_samba.read().get(&pid).copied();
+        of_samba(thread).or_else(|| self.look_up(thread).map(|it| of_samba(it.pid).unwrap_or(it)))
+    }
+
+    fn look_up(&self, thread: u32) -> Option<Process> {
         // A thread's directory is empty once it has ended, even if another has taken its number.
         let known = self.latest.lock().get(&thread).cloned();
         if let Some(known) =
@@ -62,15 +68,7 @@ impl Threads {
         }
         let (directory, process) = (File::open(format!("/proc/{thread}")).ok()?, Process::of_thread(thread)?);
         self.latest.lock().insert(thread, Arc::new((directory, process)));
-        if process.is_samba {
-            self.of_samba.lock().insert(thread, ());
-        }
         Some(process)
-    }
-
-    /// Whether `thread` was Samba's when it was last identified.
-    pub fn was_samba(&self, thread: u32) -> bool {
-        self.of_samba.lock().get(&thread).is_some()
     }
 }
 
@@ -85,15 +83,25 @@ impl Process {
         Some(Self {
             pid,
             started_ticks,
-            is_samba: name == "smbd" || name.starts_with("smbd["),
+            is_samba: false,
+            is_smbd_without_module: name == "smbd" || name.starts_with("smbd["),
             is_nfs_server: name == "ganesha.nfsd",
             is_rsync: name == "rsync",
         })
     }
 
-    /// By its name, which any process may take: this gives it no right that it lacked.
+    /// One that has greeted this node through Samba's module. It may be hidden in `/proc`.
+    pub fn of_samba(pid: u32) -> Self {
+        let started_ticks = Self::of_thread(pid).map_or(0, |it| it.started_ticks);
+        Self { pid, started_ticks, is_samba: true, ..Self::default() }
+    }
+
     pub fn is_samba(self) -> bool {
         self.is_samba
+    }
+
+    pub fn is_smbd_without_module(self) -> bool {
+        self.is_smbd_without_module
     }
 
     /// Whether it acts for every user of every workstation, whom the mount cannot tell apart.
@@ -117,16 +125,6 @@ impl Process {
         let is_fork = |pid: &u32| flags(*pid).is_some_and(|flags| flags & FORKED_WITHOUT_EXEC != 0);
         // An orphan's parent is whoever has adopted it, which is no program of its own.
         lineage(self.pid).into_iter().find(|pid| !is_fork(pid)).filter(|pid| *pid != 1).unwrap_or(self.pid)
-    }
-
-    /// What tells it from any other process of this boot.
-    pub fn life(self) -> (u32, u64) {
-        (self.pid, self.started_ticks)
-    }
-
-    /// Unlike [`Threads::process_of`], this does not wait for a thread that is in `exec`.
-    pub fn has_thread(self, thread: u32) -> bool {
-        thread == self.pid || Path::new(&format!("/proc/{}/task/{thread}", self.pid)).exists()
     }
 
     /// False only if it has surely ended. This does not read `/proc`, which would wait for a process
@@ -157,15 +155,6 @@ pub(crate) fn has_open(pid: u32, device: (u32, u32), inode: u64) -> Option<bool>
     };
     let mut leads = descriptors.flatten().map(|descriptor| leads_to(descriptor.path(), device, inode));
     leads.find(|leads| *leads != Some(false)).unwrap_or(Some(false))
-}
-
-/// The inodes on `device` for which a process has a descriptor, unless it is hidden.
-pub(crate) fn open_inodes(pid: u32, device: (u32, u32)) -> Option<Vec<u64>> {
-    let mut inodes = Vec::new();
-    for descriptor in std::fs::read_dir(format!("/proc/{pid}/fd")).ok()?.flatten() {
-        inodes.extend(inode_behind(descriptor.path(), device)?);
-    }
-    Some(inodes)
 }
 
 fn leads_to(descriptor: impl AsRef<Path>, device: (u32, u32), inode: u64) -> Option<bool> {
@@ -241,11 +230,6 @@ pub(crate) fn is_idle(thread: u32) -> Option<bool> {
 
 pub(crate) fn has_ended(pid: u32) -> bool {
     Pid::from_raw(pid as i32).is_some_and(|pid| test_kill_process(pid) == Err(Errno::SRCH))
-}
-
-/// Whether a [`Process::life`] is surely over. This can wait for a process in `exec`.
-pub(crate) fn is_over(life @ (pid, _): (u32, u64)) -> bool {
-    has_ended(pid) || Process::of_thread(pid).is_some_and(|process| process.life() != life)
 }
 
 /// The ids of a thread's process, of that one's parent, and so on as far as they can be seen. Empty if it is hidden.

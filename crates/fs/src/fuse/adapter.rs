@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -28,7 +28,6 @@ use super::handshake;
 use super::node_ids::{Directories, ino};
 use super::replies::{Reply, attributes, done};
 use crate::locks::directories::DirectoryLocks;
-use crate::samba::long_names::LongNames;
 use crate::{Access, Edit, Errno, FileSystem, Gate, HandleId, LockRequest, Result, Seek};
 
 const BLOCK_BYTES: u32 = 4096;
@@ -39,7 +38,7 @@ pub(super) struct Adapter {
     pub cache: Arc<KernelCache>,
     pub directories: Arc<Mutex<Directories>>,
     pub detour_links: Arc<Mutex<DetourLinks>>,
-    pub long_names: Arc<Mutex<LongNames>>,
+    pub data_dir: PathBuf,
     pub directory_locks: Arc<DirectoryLocks>,
     pub ended: watch::Sender<bool>,
     pub gate: Arc<Gate>,
@@ -194,9 +193,6 @@ impl fuser::Filesystem for Adapter {
         begin_call("unlink", ino(parent));
         if self.is_annexed(parent, name) {
             return reply.fail(Errno::ROFS);
-        }
-        if self.cache.notices.is_herald(req.pid()) {
-            return self.pretend_to_remove(reply);
         }
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
         let work = async move { fs.unlink(caller, ino(parent), &name).await };
@@ -399,7 +395,6 @@ impl fuser::Filesystem for Adapter {
             return reply.ok();
         }
         self.directory_locks.released(ino(id), HandleId(fh.0));
-        self.cache.notices.released(ino(id), HandleId(fh.0));
         self.fs.release_dir(HandleId(fh.0));
         self.calls.answer_now(|| reply.ok())
     }

@@ -1,6 +1,7 @@
 //! The requests about extended attributes. The node's own threads use two names as signals.
 
 use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 
 use fuser::{INodeNo, ReplyEmpty, ReplyXattr, Request, XattrFlags};
 
@@ -12,7 +13,7 @@ use super::convert::{bytes, caller};
 use super::node_ids::ino;
 use super::replies::{Reply, answer_xattr, done};
 use crate::Errno;
-use crate::gate::herald::HERALDS_XATTR;
+use crate::samba::socket::HOME_XATTR;
 
 impl Adapter {
     pub fn get_xattr(&self, req: &Request, id: INodeNo, name: &OsStr, room: u32, reply: ReplyXattr) {
@@ -20,14 +21,10 @@ impl Adapter {
             return self.xattr_in_annex(req, id, Some(bytes(name)), room, reply);
         }
         let (fs, name) = (self.fs.clone(), bytes(name));
-        if name == HERALDS_XATTR.as_bytes() && self.cache.notices.is_herald(req.pid()) {
-            return answer_xattr(&[], room, reply);
+        if name == HOME_XATTR {
+            return answer_xattr(self.data_dir.as_os_str().as_bytes(), room, reply);
         }
-        let caller = caller(req);
-        let work = async move {
-            fs.note_if_samba_opens(caller, &name).await;
-            fs.xattr(ino(id), &name).await
-        };
+        let work = async move { fs.xattr(ino(id), &name).await };
         self.run(req, Query, work, reply, move |reply, value| answer_xattr(&value, room, reply))
     }
 
@@ -70,9 +67,6 @@ impl Adapter {
             return reply.fail(Errno::ROFS);
         }
         let (fs, caller, name) = (self.fs.clone(), caller(req), bytes(name));
-        if name == HERALDS_XATTR.as_bytes() && self.cache.notices.is_herald(caller.thread) {
-            return reply.ok();
-        }
         if name == PROBE_XATTR.as_bytes() {
             let work = async move {
                 fs.answer_probe(ino(id)).await;

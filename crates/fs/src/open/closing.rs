@@ -93,10 +93,7 @@ impl FileSystem {
     /// Like [`Self::close`], for a `thread` that waits for the answer.
     pub(crate) async fn close_by(&self, thread: Option<u32>, handle: HandleId, owner: u64) -> Result<()> {
         let handle = self.0.handles.get(handle)?;
-        // Samba's children close all that they have inherited, which says nothing of the client.
-        if handle.of_samba().zip(thread).is_none_or(|((client, _), thread)| client.has_thread(thread)) {
-            self.close_document(&handle);
-        }
+        self.close_document(&handle);
         handle.closed_since_lock.store(true, Ordering::Relaxed);
         thread.into_iter().for_each(|thread| handle.file.note_other_call(thread));
         let saved = self.save_writes_of(&handle).await;
@@ -189,11 +186,12 @@ impl FileSystem {
             return None;
         }
         let began_afresh = state.progress.began_afresh(handle.id);
+        let keeps_records = state.progress.keeps_records(handle.id);
         drop(state);
         // Another program may have read these records and built on them, though it has not written yet.
         let is_partner =
             |it: &Handle| it.file.ino == file.ino && it.may_write() && it.process != handle.process;
-        if !began_afresh && !self.0.handles.those(is_partner).is_empty() {
+        if keeps_records && !self.0.handles.those(is_partner).is_empty() {
             return None;
         }
         // Afterwards the handle may be left with the last finished version.

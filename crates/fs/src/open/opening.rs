@@ -54,8 +54,9 @@ impl FileSystem {
         if process.is_some_and(Process::is_nfs_server) {
             self.admit_workstations(caller, ino, rights)?;
         }
-        self.refuse_if_open_elsewhere(caller, &rows, ino, access).await?;
-        let claim = match Use::of(access, process) {
+        self.admit_samba_to(caller, ino, access).await?;
+        self.refuse_if_open_elsewhere(caller, &rows, ino, access, self.samba_may_create(caller)).await?;
+        let claim = match Use::of(access) {
             Some(wanted) => Some(self.claim(ino, wanted, Program::of(caller.uid, process)).await?),
             None => None,
         };
@@ -144,7 +145,6 @@ impl FileSystem {
         *handle.claim.lock() = claim;
         let unchanged = unchanged && !self.may_resume(&handle);
         if access.truncate {
-            self.forget_broken_off(&handle);
             for emptier in originals.iter().chain([&handle]) {
                 self.stage(emptier, &mut state, &Edit::Truncate(0)).expect("a truncation needs no room");
             }
@@ -189,6 +189,7 @@ impl FileSystem {
             thread: caller.thread,
             access,
             process,
+            samba: self.samba_descriptor(caller, id, file.ino),
             writer: Mutex::new(Program::of(caller.uid, process)),
             by_real_name: !by_conflict_name,
             basis: Mutex::new(basis),

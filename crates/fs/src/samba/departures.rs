@@ -1,50 +1,59 @@
-//! Files that Samba closes for a client which has not closed them.
+//! How a client's handle ends.
 //!
-//! Invariant: such a close finishes nothing. What was written meets the fate that it would if the node had stopped.
-//!
-//! Samba acts as the user for whatever a client asks, and as root when it clears up after a session or a share. An `smbd` that
-//! ends has given up its connection by then, which also tells if the user is root, or the process was killed.
+//! Invariant: only the client's own close finishes what it has written. Samba also closes the files of a client that has gone,
+//! the kernel those of a Samba that is killed, and Samba's children all that they have inherited.
+//! What was written through a handle that is dropped meets the fate that it would if the node had stopped.
 
-use crate::callers::connections::Socket;
-use crate::callers::inquiry::Inquiry;
-use crate::callers::process::Process;
-use crate::{Caller, FileSystem, HandleId};
+use super::opens::ClientOpen;
+use crate::{FileSystem, HandleId, Result};
+
+/// How a handle has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Word {
+    Closed,
+    Dropped,
+}
 
 impl FileSystem {
-    /// Finds the connection of a `client` that is new to this node.
-    pub(super) async fn note_connection(&self, client: Process) {
-        if !self.0.documents.lock().connections.contains_key(&client) {
-            let connection = self.connection_of(client, None).await.flatten();
-            self.0.documents.lock().connections.insert(client, connection);
+    /// Only the first word counts.
+    pub(super) async fn end_open(&self, open: &ClientOpen, word: Word) {
+        let descriptors = open.descriptors.lock().clone();
+        for id in descriptors {
+            self.end_descriptor(id, word).await;
         }
     }
 
-    /// Call it before a close or an unlock, either of which would pass for a program's word that its writes are whole.
-    pub(crate) async fn break_off_if_client_has_left(&self, caller: Caller, id: HandleId) {
+    async fn end_descriptor(&self, id: HandleId, word: Word) {
         let Ok(handle) = self.0.handles.get(id) else { return };
-        // Samba's children close all that they have inherited.
-        let Some((client, _)) =
-            handle.of_samba().filter(|(it, _)| handle.may_have_written() && it.has_thread(caller.thread))
-        else {
-            return;
+        let Some(samba) = &handle.samba else { return };
+        let end = async || {
+            if word == Word::Dropped && handle.may_have_written() {
+                let _breaking_off = self.0.attempts.breaking_off.read().await;
+                let at = self.0.site.view().tree().locate(handle.file.ino);
+                let half = self.abandon(&handle).await;
+                self.note_dropped(&handle, samba, at, half).await;
+            }
+            word
         };
-        let has_written = handle.file.state.lock().await.progress.has_written(id);
-        if !has_written || !(caller.uid == 0 && handle.uid != 0 || self.has_lost_connection(client).await) {
-            return;
-        }
-        let at = self.0.site.view().tree().locate(handle.file.ino);
-        if let Some((at, (half, began_afresh))) = at.zip(self.abandon(&handle).await) {
-            self.note_broken_off(&handle, &at, half, began_afresh).await;
-        }
+        samba.word.get_or_init(end).await;
     }
 
-    async fn has_lost_connection(&self, client: Process) -> bool {
-        let known = self.0.documents.lock().connections.get(&client).copied().flatten();
-        known.is_some() && self.connection_of(client, known).await == Some(None)
+    /// The kernel says that `thread` closes a descriptor. See [`Self::close_by`].
+    pub(crate) async fn close_descriptor(&self, thread: u32, id: HandleId, owner: u64) -> Result<()> {
+        let handle = self.0.handles.get(id)?;
+        let Some(samba) = &handle.samba else { return self.close_by(Some(thread), id, owner).await };
+        if samba.word.get() != Some(&Word::Closed) || thread != samba.open.by.id {
+            return Ok(());
+        }
+        self.refuse_if_in_doubt(&handle, samba).await;
+        self.close_by(Some(thread), id, owner).await?;
+        self.note_finished(samba).await;
+        Ok(())
     }
 
-    async fn connection_of(&self, client: Process, known: Option<Socket>) -> Option<Option<Socket>> {
-        let (shared, pid) = (self.0.clone(), client.pid());
-        hawser_site::blocking(move || shared.inquire(Inquiry::Connection { pid, known })).await
+    /// The kernel says that the last has gone, perhaps before the node has heard that Samba has. See [`Self::release`].
+    pub(crate) async fn release_descriptor(&self, id: HandleId) -> Result<()> {
+        self.end_descriptor(id, Word::Dropped).await;
+        self.release(id).await
     }
 }
