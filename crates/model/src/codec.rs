@@ -33,6 +33,11 @@ pub fn encode<T: Serialize + ?Sized>(record: &T) -> Vec<u8> {
     bytes
 }
 
+/// Eight bytes of a hash of `record`, for keys among which a collision costs only time.
+pub fn short_hash<T: Serialize + ?Sized>(record: &T) -> u64 {
+    u64::from_be_bytes(crate::barrier::hash(&record))
+}
+
 /// Whether any [added field](crate::Added) in `record` is set, so that [`put_field`] cannot carry it.
 pub fn has_added_fields<T: Serialize + ?Sized>(record: &T) -> bool {
     added::put_record(&mut Vec::new(), record)

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Action, Body, Content, EntryId, FleetChange, Lamport, MAX_BARRIERS, MAX_SYMLINK_BYTES,
+    AccessChange, Action, After, Body, Content, EntryId, FleetChange, Lamport, MAX_BARRIERS, MAX_SYMLINK_BYTES,
     ObjectId, Op, Origin, Time, VersionId,
 };
 
@@ -117,6 +117,16 @@ impl Entry {
         }
     }
 
+    /// What it is [shown after](Action::After), if its author has said anything of that.
+    pub fn after(&self) -> Option<&After> {
+        if let Action::After(after) = &self.ops.last()?.action { Some(after) } else { None }
+    }
+
+    /// The operations that are for objects, each with its position.
+    pub fn changes(&self) -> impl Iterator<Item = (usize, &Op)> {
+        self.ops.iter().enumerate().filter(|(_, op)| !matches!(op.action, Action::After(_)))
+    }
+
     fn check_op(&self, op @ Op { seen, action }: &Op) -> Result<(), EntryError> {
         let suits_root = matches!(
             action,
@@ -146,6 +156,7 @@ impl Entry {
             Action::Move { passage, .. } | Action::Guard { passage, .. } => {
                 require(passage.is_valid(), EntryError::Attrs)
             }
+            Action::After(after) => require(after.is_valid(), EntryError::Size),
             Action::Delete { .. }
             | Action::Absorb
             | Action::Keep

@@ -6,6 +6,7 @@
 mod access_change;
 mod acl;
 mod added;
+mod after;
 mod attrs;
 mod barrier;
 mod body;
@@ -30,6 +31,7 @@ mod xattr_change;
 pub use access_change::AccessChange;
 pub use acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
 pub use added::Added;
+pub use after::{After, EntryRef, MAX_PRECEDENTS, UNIT_XATTR, Unit};
 pub use attrs::{AttrChange, Attrs, MAX_XATTR_NAME_BYTES, MAX_XATTR_VALUE_BYTES, is_linux_xattr};
 pub use barrier::{Barrier, Barriers, MAX_BARRIERS, Passage};
 pub use body::{Body, Content, ContentId, Kind, MAX_SYMLINK_BYTES, Special};

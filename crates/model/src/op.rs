@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Added, AttrChange, Attrs, Barriers, Body, Lamport, Name, ObjectId, Passage, Seen, SiteId,
+    AccessChange, Added, After, AttrChange, Attrs, Barriers, Body, Lamport, Name, ObjectId, Passage, Seen, SiteId,
     Time, VersionId,
 };
 
@@ -168,6 +168,8 @@ pub enum Action {
     /// The author saw the version on the fork that began with this one. Should the version be forgotten, the next operation
     /// is for that fork, or for nothing.
     OnFork(VersionId),
+    /// Says what the whole entry is shown after. It is the entry's last operation, and does nothing to the object that it names.
+    After(After),
 }
 
 /// What an [`Action::Absent`] says. Each says more than the one before.

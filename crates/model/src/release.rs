@@ -36,6 +36,8 @@ impl Level {
     pub const MERGED_MODES: Self = Self(4);
     /// Adds [`crate::Action::OnFork`].
     pub const WORD_ON_FORKS: Self = Self(4);
+    /// Adds [`crate::Action::After`], and the rows of the entries that wait for bytes.
+    pub const ARRIVALS: Self = Self(5);
 }
 
 /// What a program, or a whole site, can work with. It is in every greeting, so it never gains a field.

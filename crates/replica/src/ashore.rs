@@ -81,7 +81,7 @@ fn is_proven(committed: Option<&Object>, view: &View, seen: Seen, shown: &Place)
     let Some(object) = committed else { return false };
     let Some(found) = view.find(object, seen) else { return false };
     let branch = &object.branches[found.branch];
-    // A committed move may have taken it from where it is still shown, until a fork lands there or a lock ends.
+    // A committed move may have taken it from where it is still shown, until its entry is admitted or a lock ends.
     let has_yet_to_leave = || {
         let is_unmoved = || view.branch_of(seen).is_some_and(|it| it.place == branch.place);
         branch.has_left(&found.version, shown)

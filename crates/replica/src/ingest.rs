@@ -60,8 +60,6 @@ pub(crate) struct Arrived {
     made: HashMap<Seen, Made>,
     /// Objects whose bytes an entry may have handed on to another.
     reused: BTreeSet<ObjectId>,
-    /// Those whose entries also delete something.
-    pub possible_backups: Vec<Seen>,
 }
 
 impl Arrived {
@@ -238,16 +236,13 @@ impl Intake<'_, '_> {
         if matches!(&entry.fleet, Some(FleetChange::Admit(member)) if !may_admit(&view, member)) {
             return Err(BatchError::BadAdmission(id));
         }
-        for op in &entry.ops {
+        for (_, op) in entry.changes() {
             self.follows(entry, op, origin.tip.serial)
                 .map_err(|error| BatchError::Inapplicable(id, error))?;
             // A delete may be an entry of its own because another user has touched its draft.
             let gives_up_bytes = matches!(op.action, Action::Delete { .. })
                 || matches!(op.action, Action::Write { .. } | Action::Absorb) && entry.ops.len() > 1;
             self.arrived.reused.extend(gives_up_bytes.then_some(op.seen.object));
-        }
-        if entry.ops.iter().any(|op| matches!(op.action, Action::Delete { .. })) {
-            self.arrived.possible_backups.extend(entry.ops.iter().filter_map(Op::made));
         }
         Ok(())
     }

@@ -48,7 +48,7 @@ pub fn put_objects(rows: &dyn Rows, now: Time, objects: Vec<Standing>) -> Change
     let mut tree = Tree::open(rows, now);
     for Standing { id, object, superseded, landed } in objects {
         superseded.iter().for_each(|old| tree.keep_old_version(id, old));
-        tree.replace(id, Some(object), false);
+        tree.replace(id, Some(object), None, false);
         landed.into_iter().for_each(|version| drop(tree.land(Seen { object: id, version })));
     }
     tree.finish().0

@@ -130,7 +130,6 @@ fn attempt(
     if let Some(arrived) = arrived {
         let here = arrived.already_here(&View::new(rows));
         writer.land(tree, &here);
-        arrived.possible_backups.into_iter().for_each(|version| tree.note_possible_backup(version));
     }
     Ok(Ok(writer.finish(tree)))
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Action, Entry, EntryId, FleetChange, Lamport, ObjectId, Op, Origin, Sealed, Seen, codec};
+use hawser_model::{Action, Entry, EntryId, EntryRef, FleetChange, Lamport, ObjectId, Op, Origin, Sealed, Seen, codec};
 use hawser_tree::storage::{Key, Table};
 use hawser_tree::{Journal, Regime, Tree};
 
@@ -11,7 +11,7 @@ use crate::charter::Charter;
 use crate::log::segment::{Commits, Held, Reader};
 use crate::log::tail::Tail;
 use crate::log::{HEAD_KEY, Head, RunRow, Tip};
-use crate::replay::{Agenda, Effort, committed_state};
+use crate::replay::{Agenda, Effort, Replay, committed_state};
 use crate::revoked::Standing;
 use crate::{Log, Sum, Term, office};
 
@@ -32,6 +32,8 @@ pub(crate) struct Writer {
     is_mid_draft: bool,
     /// The primary has committed an earlier one's word on bytes, which may have misled its heir.
     must_name_heir_again: bool,
+    /// A program is waiting for the command.
+    is_for_call: bool,
     /// Objects that a commit may have left alive without their newest bytes.
     pub perhaps_lost: BTreeSet<ObjectId>,
 }
@@ -45,6 +47,7 @@ impl Writer {
             opens_epoch: false,
             is_mid_draft: false,
             must_name_heir_again: false,
+            is_for_call: false,
             perhaps_lost: BTreeSet::new(),
             tail: Tail::default(),
             agenda: Agenda::default(),
@@ -70,6 +73,8 @@ impl Writer {
             let ops = committed.map(|object| tree.restore(id, &object)).unwrap_or_default();
             self.write_from_here(tree, &ops);
         }
+        let let_through = tree.admit(!self.is_for_call);
+        Replay::show_admitted(tree, let_through);
         let mut forsaken = tree.take_forsaken();
         if !forsaken.is_empty() {
             self.tail.flush(tree.txn());
@@ -355,6 +360,9 @@ impl Writer {
         entry.fleet.iter().for_each(|change| office::note(tree, entry.id.origin.site, entry.lamport, change));
         tree.note_dates(entry);
         tree.note_attr_edits(entry);
+        if entry.id.origin != tree.view().origin() {
+            tree.hold_if_early(entry);
+        }
         let now = tree.now();
         self.tail.hold(tree.txn(), entry, run, now)
     }
@@ -387,7 +395,7 @@ impl WriterIfNeeded {
     /// See [`Writer::finish`].
     pub fn finish(self, tree: &mut Tree) -> bool {
         let writer = self.0.or_else(|| tree.has_loose_ends().then(|| Writer::open(tree)));
-        writer.is_some_and(|writer| writer.finish(tree))
+        writer.is_some_and(|writer| Writer { is_for_call: true, ..writer }.finish(tree))
     }
 }
 
@@ -419,7 +427,7 @@ impl Writer {
         let ops = tree.view().with_word_on_forks(ops);
         for op in ops {
             if bytes >= MAX_ENTRY_BYTES {
-                self.write(tree, uid, std::mem::take(&mut entry), None);
+                self.write_in_order(tree, uid, std::mem::take(&mut entry));
                 bytes = 0;
             }
             bytes += codec::encode(&op).len();
@@ -427,7 +435,14 @@ impl Writer {
         }
         self.is_mid_draft = !is_its_end;
         if !entry.is_empty() {
-            self.write(tree, uid, entry, None);
+            self.write_in_order(tree, uid, entry);
         }
+    }
+
+    /// Logs `ops`, with what other sites are to show them after.
+    fn write_in_order(&mut self, tree: &mut Tree, uid: u32, mut ops: Vec<Op>) {
+        let entry = EntryRef { lamport: Lamport(self.head.lamport.0 + 1), origin: tree.view().origin() };
+        ops.extend(tree.word_on_order(entry, &ops));
+        self.write(tree, uid, ops, None);
     }
 }

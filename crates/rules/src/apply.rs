@@ -324,7 +324,7 @@ pub fn apply(
             }
             Ok(Outcome::Applied)
         }
-        Action::OnFork(_) => Ok(Outcome::Applied),
+        Action::OnFork(_) | Action::After(_) => Ok(Outcome::Applied),
         Action::Lack { has } => {
             if branch.head.id == seen.version.id && !branch.head.stored {
                 let site = context.arrival.by.site;

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use hawser_model::bulky::Bulky;
 use hawser_model::{
-    Absence, Added, AttrChange, Attrs, Barriers, Body, Csn, Genesis, Keeper, Lamport, Name, ObjectId, Origin,
+    Absence, Added, AttrChange, Attrs, Barriers, Body, Csn, EntryRef, Genesis, Keeper, Lamport, Name, ObjectId, Origin,
     Place, SiteId, Time, VersionId,
 };
 use serde::{Deserialize, Serialize};
@@ -471,6 +471,13 @@ impl Dismissal {
     /// A delete that saw the version at `depth`.
     pub fn new(depth: u64, &Arrival { by, lamport, .. }: &Arrival) -> Self {
         Self { depth, by, lamport, forgotten: false, absorbed: false }
+    }
+}
+
+impl Version {
+    /// The entry that made it.
+    pub fn entry(&self) -> EntryRef {
+        EntryRef { lamport: self.lamport, origin: self.id.origin }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use hawser_model::{Moment, NameRules, Origin, VersionId};
+use hawser_model::{Added, Moment, NameRules, Origin, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::history::versions::Overlay;
@@ -60,10 +60,16 @@ pub struct Totals {
     pub locked_files: u64,
     /// Databases whose last lock has ended, and that have yet to be cleared up.
     pub left_databases: u64,
-    /// Locks, and incoming databases, for which other sites' changes are [waiting](crate::View::frozen).
+    /// Locks, and files that are shown in a forgotten version, for which other sites' changes are [waiting](crate::View::frozen).
     pub frozen: u64,
     /// Grows with each command that may have opened, closed or moved a conflict.
     pub conflict_changes: u64,
+    /// Other sites' entries that [wait for bytes](crate::View::is_held).
+    #[serde(with = "Added::<7301>")]
+    pub held_entries: u64,
+    /// Rows that list some of those for a tick to look at.
+    #[serde(with = "Added::<7302>")]
+    pub overdue_looks: u64,
 }
 
 /// The sum of a hash of each thing shown, so a change costs one term however large the tree is.

@@ -51,6 +51,7 @@ pub use shown::companion::{Companion, LOG_OF_XATTR};
 pub use shown::conflict_name::attributed_name;
 pub use shown::depth::MAX_DEPTH;
 pub use shown::frozen::Frozen;
+pub use shown::held::Held;
 pub use shown::lock_name::is_lock_name;
 pub use tree::Tree;
 pub use view::wards::{Amount, Ward, WardCount};

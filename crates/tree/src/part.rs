@@ -30,9 +30,7 @@ pub(crate) struct Leftovers {
 impl Record {
     /// Whether storing it touches no shared row but those of a [`Refacing`].
     pub(crate) fn stands_alone(&self) -> bool {
-        self.sketch.is_none()
-            && self.births.is_empty()
-            && !self.object.as_ref().is_some_and(Object::is_directory)
+        self.sketch.is_none() && !self.object.as_ref().is_some_and(Object::is_directory)
     }
 }
 

@@ -9,7 +9,7 @@ use crate::local::sketch::{Before, Slot};
 use crate::part::Leftovers;
 use crate::shown::face::DRAFT;
 use crate::shown::index::{Touched, name_key};
-use crate::shown::record::Record;
+use crate::shown::record::{Admitted, Record};
 use crate::storage::{Changes, Key, Rows, Table, Txn};
 use crate::{Event, Ino, Regime, Stopwatch, Totals, View};
 
@@ -175,24 +175,29 @@ impl<'a> Tree<'a> {
     }
 
     /// Shows `object` as the result of all entries held, of which some may be `tentative`.
-    /// There is none if it has been forgotten.
-    pub fn replace(&mut self, id: ObjectId, object: Option<Object>, tentative: bool) {
+    /// There is none if it has been forgotten. It is shown as `admitted`, if some of its moves or removals are held.
+    pub fn replace(&mut self, id: ObjectId, object: Option<Object>, admitted: Option<Object>, tentative: bool) {
         let old = self.view().decoded(id);
-        let new = self.with_object(id, &old, object, tentative);
+        let admitted = admitted.map(|object| {
+            let mut behind = old.admitted.as_ref().map(|it| it.behind.clone()).unwrap_or_default();
+            behind.extend(old.shown().iter().flat_map(|face| self.view().barriers(face.place.parent)));
+            Box::new(Admitted { object, behind })
+        });
+        let new = self.with_object(id, &old, object, admitted, tentative);
         self.exchange(id, &old, new);
     }
 
     /// What becomes of a record when its object comes to be `object`.
-    pub(crate) fn with_object(
+    fn with_object(
         &self,
         id: ObjectId,
         old: &Record,
         object: Option<Object>,
+        admitted: Option<Box<Admitted>>,
         tentative: bool,
     ) -> Record {
         let view = self.view();
         let branches = object.as_ref().map_or(&[][..], |object| &object.branches);
-        let shown = if branches.len() > 1 { old.faces(id) } else { Vec::new() };
         let mut landed = old.landed.clone();
         landed.retain_mut(|landed| {
             let seen = Seen { object: id, version: landed.version };
@@ -217,12 +222,13 @@ impl<'a> Tree<'a> {
             unseen: old.unseen.clone(),
             stray: old.stray.clone(),
             moved_from: old.moved_from.clone(),
-            births: old.births.clone(),
+            births: Vec::new(),
+            admitted,
+            pinned: old.pinned.clone(),
             ..*old
         };
-        record.occupied =
-            record.is_removed_directory() && (view.holds_anything(id) || view.revision_of(id).is_some());
-        record.hold_back(shown);
+        record.occupied = record.is_removed_directory() && view.holds_anything(id);
+        record.drop_old_sketch();
         if record.sketch.is_some() && !view.must_keep_rank(id) {
             refresh_arrivals(id, &mut record);
         }
@@ -245,7 +251,7 @@ impl<'a> Tree<'a> {
                     && object.descends(new.position(), old.position())
                     && !object.is_dismissed(old.position())
             };
-            record.landed_versions().find(|(old, _)| is_put_back(old)).map(|(_, ino)| ino)
+            record.admitted_versions().find(|(old, _)| is_put_back(old)).map(|(_, ino)| ino)
         });
         self.land_as(seen, ino);
     }
@@ -272,9 +278,13 @@ impl<'a> Tree<'a> {
     /// Likewise, for a caller that has just read the `old` record.
     pub(crate) fn land_in(&mut self, old: Record, seen: Seen, ino: Option<Ino>) -> Option<OldVersion> {
         let (found, mut record) = (self.view().find(old.object.as_ref()?, seen)?, old.clone());
-        let shown = if record.object.as_ref()?.has_forked() { record.faces(seen.object) } else { Vec::new() };
-        record.land(found.clone(), ino.unwrap_or_else(|| self.header.next_ino()));
-        record.hold_back(shown);
+        let (ino, entry) = (ino.unwrap_or_else(|| self.header.next_ino()), found.version.entry());
+        if found.version.body.is_directory() || !self.view().is_held(entry) {
+            record.land(found.clone(), ino);
+        } else if record.stock(found.clone(), ino) && found.version.body.bytes_apart().is_some() {
+            self.touched.stirred.stocked.insert(entry);
+        }
+        record.drop_old_sketch();
         self.exchange(seen.object, &old, record);
         Some(found)
     }

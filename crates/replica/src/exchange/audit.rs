@@ -30,7 +30,7 @@ impl Log<'_> {
             && totals.incoming_files == 0
             // A missing version is not incoming, and yet one site may have it, or lack its stand-in.
             && totals.unstored_files + totals.owed_files == 0
-            && totals.frozen == 0
+            && totals.frozen + totals.held_entries == 0
             && !self.view.has_drafts()
             && !self.is_adopting();
         is_settled.then_some(totals.digest)

@@ -9,7 +9,7 @@
 //! as it is shown, and if it is saved after its version has been forgotten, the save is kept as a copy.
 //! Nor does it wait for a missing version: the primary forgets nothing that may stand in for one.
 
-use hawser_model::{FleetChange, ObjectId, Seen, Time};
+use hawser_model::{Added, FleetChange, Lamport, ObjectId, Seen, Time};
 use hawser_tree::storage::{Table, load};
 use hawser_tree::{DraftInfo, Tree};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,9 @@ pub(super) struct Pledge {
     /// When all that it waited for had landed, by the clock of the drafts.
     landed_ms: Option<u64>,
     is_logged: bool,
+    /// It also waits for the entries up to this timestamp that are held, if any were.
+    #[serde(with = "Added::<7306>")]
+    held_up_to: Option<Lamport>,
 }
 
 impl Log<'_> {
@@ -50,19 +53,20 @@ impl Log<'_> {
             _ => {}
         }
         let is_owed = self.has_owed(done, self.view.retention() / ACKNOWLEDGEMENTS, now);
-        is_owed.then(|| self.survey(self.head.end(), None))
+        let held_up_to = (self.view.totals().held_entries > 0).then_some(self.head.lamport);
+        is_owed.then(|| Pledge { held_up_to, ..self.survey(self.head.end(), None) })
     }
 
     fn go_on_with(&self, pledge: Pledge) -> Option<Pledge> {
-        // A version that has landed is not shown yet if a fork has come since, for which its name waits.
-        let is_shown = |seen: &Seen| {
-            (self.view.is_readable(*seen) || self.view.is_missing(*seen))
-                && !self.view.is_held_back(seen.object)
+        let is_shown = |seen: &Seen| self.view.has_shown(*seen) || self.view.is_missing(*seen);
+        let is_held = |last| {
+            let mut firsts = self.view.members_ever().into_iter().filter_map(|it| self.view.first_held(it.id, Lamport(0)));
+            firsts.any(|first| first.lamport <= last)
         };
-        if !pledge.awaited.iter().all(is_shown) {
+        if !pledge.awaited.iter().all(is_shown) || pledge.held_up_to.is_some_and(is_held) {
             return None;
         } else if pledge.rest.is_some() {
-            return Some(self.survey(pledge.at, pledge.rest));
+            return Some(Pledge { held_up_to: pledge.held_up_to, ..self.survey(pledge.at, pledge.rest) });
         }
         let landed_ms = pledge.landed_ms.unwrap_or(self.view.draft_clock_ms());
         let is_in_the_way = |draft: &DraftInfo| {
@@ -82,7 +86,7 @@ impl Log<'_> {
         let mut awaited = Vec::from_iter(wanted.by_ref().take(MAX_AWAITED));
         let last = awaited.last().map(|seen| seen.object);
         awaited.extend(std::iter::from_fn(|| wanted.next_if(|fork| Some(fork.object) == last)));
-        Pledge { at, awaited, rest: wanted.next().and(last), landed_ms: None, is_logged: false }
+        Pledge { at, awaited, rest: wanted.next().and(last), landed_ms: None, is_logged: false, held_up_to: None }
     }
 }
 

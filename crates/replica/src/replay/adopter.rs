@@ -30,7 +30,7 @@ pub(crate) struct TakenBack;
 
 impl TakenBack {
     pub fn store(txn: &mut Txn, entry: &Entry) {
-        for (index, op) in entry.ops.iter().enumerate() {
+        for (index, op) in entry.changes() {
             let context = Context::new(entry, index, None);
             txn.put(Table::TakenBack, Line::Object(op.seen.object).key(Rank::of(&context)), &(op, context));
         }

@@ -85,7 +85,7 @@ impl Agenda {
     }
 
     fn add(&mut self, entry: &Entry, csn: Option<Csn>, task: impl Fn(Op, Context) -> Task) {
-        self.0.extend(entry.ops.iter().enumerate().map(|(index, op)| Item {
+        self.0.extend(entry.changes().map(|(index, op)| Item {
             entry: entry.id,
             object: op.seen.object,
             task: task(op.clone(), Context::new(entry, index, csn)),

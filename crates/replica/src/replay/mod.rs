@@ -11,12 +11,15 @@
 //! Only the [`moves`] of directories depend on other objects, and may have to be folded together. All else
 //! on a command's [`agenda`] can be done side by side.
 //!
+//! An entry whose bytes are late may be held, and its objects are then shown by a [`detour`] around it.
+//!
 //! Readers see only the result, since it is stored in one transaction. A [`fold`] that is too long
 //! for one command is rehearsed beside what they see.
 
 mod adopter;
 mod agenda;
 mod base;
+mod detour;
 mod fold;
 mod moves;
 mod queue;
@@ -30,6 +33,7 @@ use hawser_tree::{Object, OldVersion, Tree, View};
 pub(crate) use adopter::{Adopter, Queued, TakenBack};
 pub(crate) use agenda::{Agenda, Expect};
 use base::Base;
+use detour::Admitted;
 use fold::Fold;
 pub(crate) use fold::{Effort, Unfinished};
 use moves::Moves;
@@ -40,7 +44,7 @@ use crate::sum::{Addend, Sum};
 
 /// The objects that a command has touched, until they are shown.
 #[derive(Default)]
-struct Replay {
+pub(crate) struct Replay {
     work: HashMap<ObjectId, Work>,
     moves: Moves,
     /// Less the old committed state of each object that a commit has touched.
@@ -54,6 +58,7 @@ struct Work {
     /// `None` if it has no tentative operations, so that `shown` is also its committed state.
     base: Option<Base>,
     had_base: bool,
+    admitted: Admitted,
     /// It has not only been read.
     changed: bool,
     /// A commit has touched it.
@@ -99,6 +104,7 @@ impl Replay {
             base.moves += 1;
             work.stale |= !self.moves.insert(tree, rank, id);
         }
+        work.follow(tree, op, context, is_last);
         if work.stale {
             self.note_stale(id);
         } else {
@@ -119,6 +125,11 @@ impl Replay {
         work.changed = true;
         if !std::mem::replace(&mut work.is_committed, true) {
             self.sum.subtract(Addend::object(id, work.committed()));
+        }
+        work.note_commit(tree, op, context);
+        // The primary's word on bytes is in nothing that is shown, so its place in the order does not matter there.
+        if !was_tentative && op.action != Action::Stored {
+            work.follow(tree, op, context, work.base.is_none());
         }
         let step = self.apply(tree, Layer::Committed, op, context)?;
         let work = self.work.get_mut(&id).expect("just read");
@@ -153,7 +164,12 @@ impl Replay {
     ) {
         let (work, rank) = (self.work.get_mut(&id).expect("just read"), Rank::of(context));
         let base = work.base.as_mut().expect("it has a tentative operation");
-        work.stale |= !base.queue.remove(tree.txn(), Line::Object(id), rank) && !may_overtake;
+        let was_first = base.queue.remove(tree.txn(), Line::Object(id), rank);
+        work.stale |= !was_first && !may_overtake;
+        work.admitted.mark_committed(&context.arrival);
+        if work.stale || !was_first {
+            work.admitted.disturb();
+        }
         if is_move {
             base.moves -= 1;
             work.stale |= !self.moves.remove(tree, rank);
@@ -183,7 +199,7 @@ impl Replay {
         moves.finish(tree);
         let mut work: Vec<_> = work.into_iter().filter(|(_, work)| work.changed).collect();
         work.sort_by_cached_key(|(id, _)| *id);
-        for (id, work) in work {
+        for (id, mut work) in work {
             assert!(!work.stale, "{id} has not been folded");
             if work.had_base || work.base.is_some() {
                 let after = work.base.iter().flat_map(|base| &base.object).any(Object::has_forked);
@@ -191,7 +207,8 @@ impl Replay {
                 tree.txn().set_object_row(Table::Bases, id, work.base.as_ref(), forked);
             }
             sum.add(Addend::object(id, work.committed().filter(|_| work.is_committed)));
-            tree.replace(id, work.shown, work.base.is_some());
+            let admitted = work.take_admitted(tree, id);
+            tree.replace(id, work.shown, admitted, work.base.is_some());
         }
         sum
     }
@@ -256,11 +273,12 @@ pub(crate) fn committed_state(view: &View, rows: &dyn Rows, id: ObjectId) -> Opt
 
 impl Work {
     fn load(tree: &Tree, id: ObjectId) -> Self {
-        let (shown, tentative) = tree.view().object_and_status(id);
+        let (shown, tentative, admitted) = tree.view().states_of(id);
         let base = tentative.then(|| Base::load(tree.rows(), id).expect("what is tentative has a base"));
         Self {
             shown,
             had_base: tentative,
+            admitted: Admitted::new(admitted),
             base,
             changed: false,
             is_committed: false,

@@ -17,7 +17,7 @@ use super::state::{self, Difference, Piece, Spot};
 use super::{StagedLog, Summit, load_summit, rescue, take_back};
 use crate::log::segment::{Commits, Entries};
 use crate::reclaim::{Ages, Floor};
-use crate::replay::{Adopter, Queued, TakenBack, committed_state};
+use crate::replay::{Adopter, Queued, Replay, TakenBack, committed_state};
 use crate::writer::Writer;
 use crate::{Frontier, Log};
 
@@ -90,6 +90,10 @@ pub(super) fn begin(tree: &mut Tree, writer: &mut Writer, log: StagedLog, id: u6
 pub(crate) fn go_on(tree: &mut Tree, writer: &mut Writer, effort: u64) {
     let mut adoption: Adoption = load(tree.rows(), Table::Meta, KEY).expect("it is adopting");
     let (commits, objects) = (effort.div_ceil(EFFORT_PER_COMMIT), effort.div_ceil(EFFORT_PER_OBJECT));
+    if tree.view().totals().held_entries > 0 {
+        let let_through = tree.admit_regardless(objects as usize);
+        return Replay::show_admitted(tree, let_through);
+    }
     let queued = if writer.head.taken_back > adoption.taken_back { Queued::Restore } else { Queued::Keep };
     let next = match &adoption.phase {
         Phase::TakingBack => Some(adoption.take_back(tree, writer, commits)),
@@ -224,10 +228,6 @@ fn adopt_some(
         writer.perhaps_lost.extend(heads.iter().any(|head| head.dropped).then_some(id));
         let bytesless = heads.iter().filter(|head| head.body.bytes_apart().is_none());
         bytesless.for_each(|head| _ = tree.land(Seen { object: id, version: head.id }));
-        // A state does not say which entries had deletes.
-        for version in heads.iter().map(|head| head.id).chain([id.0]) {
-            tree.note_possible_backup(Seen { object: id, version });
-        }
     }
     next
 }

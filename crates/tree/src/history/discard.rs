@@ -16,7 +16,7 @@ impl Tree<'_> {
         let view = self.view();
         let mut record = view.record(id);
         let Some(object) =
-            record.object.as_ref().filter(|_| record.sketch.is_none() && record.frozen.is_none())
+            record.object.as_ref().filter(|_| !record.is_kept_as_it_was())
         else {
             return Vec::new();
         };
@@ -49,7 +49,7 @@ impl Tree<'_> {
                 continue;
             }
             let seen = Seen { object: id, version: branch.head.id };
-            match record.landed_versions().find(|(had, _)| object.descends(head, had.position())) {
+            match record.admitted_versions().find(|(had, _)| object.descends(head, had.position())) {
                 Some((had, _)) => ops.extend(self.put_back(object, seen, had)),
                 // What it moved has lived on in a fork, so there is nothing to put back.
                 None => ops.extend(Op::delete(seen, &branch.place, &branch.keepers)),

@@ -26,9 +26,9 @@ pub(crate) enum Overlay {
 impl View<'_> {
     /// The place that a save on `basis` would begin at.
     pub(crate) fn beginning_of_save(&self, basis: Seen) -> Place {
-        let Some(mut object) = self.object(basis.object) else { return recovered_place(basis.object) };
-        let branch = self.find(&object, basis).map_or(0, |found| found.branch);
-        object.branches.swap_remove(branch).place
+        let record = self.decoded(basis.object);
+        let Some(object) = record.admitted_object() else { return recovered_place(basis.object) };
+        object.branches[self.find(object, basis).map_or(0, |found| found.branch)].place.clone()
     }
 
     /// See [`hawser_rules::Surroundings::old_version`].
@@ -93,6 +93,7 @@ impl Tree<'_> {
             self.txn.delete(Table::Rehearsed, key(seen));
         }
         self.txn.delete(Table::Versions, key(seen));
+        self.touched.stirred.objects.extend((self.header.totals.held_entries > 0).then_some(seen.object));
     }
 
     /// Goes on with the versions that earlier commands have rehearsed.

@@ -3,15 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
-use hawser_model::{Barriers, Moment, Name, ObjectId, Place, Sealed, Time};
+use hawser_model::{Barriers, Moment, Name, ObjectId, Place, Sealed, Time, Unit};
 use hawser_rules::is_backup_of;
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
 use super::edit::Edit;
 use super::last_save::{LastSave, Stay};
+use super::revisions::is_archive;
 use super::stall::Vacated;
-use crate::local::sketch::{Before, Slot};
+use crate::local::sketch::{Before, Slot, Vacancy};
+use crate::shown::face::Face;
 use crate::shown::index::name_key;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
@@ -68,6 +70,9 @@ pub(crate) struct Draft {
     /// Where its files were before the log had them, oldest first.
     #[serde(with = "hawser_model::Added::<8263>")]
     pub stays: Vec<(Ino, Stay)>,
+    /// Those that it changes, whose drafts are [sealed in order](super::units).
+    #[serde(with = "hawser_model::Added::<7307>")]
+    pub units: Vec<Unit>,
 }
 
 /// Why drafts are edited.
@@ -114,7 +119,7 @@ impl View<'_> {
 
     /// Whether anything waits for time to pass.
     pub fn needs_ticks(&self) -> bool {
-        self.header.totals.timed_drafts > 0
+        self.header.totals.timed_drafts + self.header.totals.overdue_looks > 0
             || self.header.clock_ms < self.header.new_until_ms
             || self.is_dating()
     }
@@ -143,8 +148,8 @@ impl View<'_> {
         waiting.filter(|(_, draft)| is_meant(draft)).map(|(id, _)| id).collect()
     }
 
-    /// The lingering new files that a user made just before the `deletes` that emptied `dir`, with the names of what was deleted.
-    /// Logged after those, they could not be taken for their [revisions](crate::shown::revisions).
+    /// The lingering new files that a user made just before the `deletes` that emptied `dir`, with the names of what was deleted or of archives.
+    /// Logged after those, they could not be taken for their [revisions](super::revisions).
     pub(super) fn revisions_in_drafts(
         &self,
         uid: u32,
@@ -157,7 +162,7 @@ impl View<'_> {
         let is_revision = |slot: Slot| {
             slot.before == Before::New
                 && slot.hold.is_none()
-                && slot.now.is_some_and(|face| !self.left_name(dir, &face.place.name).is_empty())
+                && slot.now.is_some_and(|Face { place, .. }| is_archive(&place.name) || !self.left_name(dir, &place.name).is_empty())
         };
         let is_meant = |draft: Draft| {
             let sketches = draft.objects.iter().filter_map(|object| self.record(*object).sketch);
@@ -174,14 +179,25 @@ impl View<'_> {
 
     /// Sealing ahead of a call must let nothing through that the caller has not seen.
     fn may_seal_early(&self, draft: &Draft) -> bool {
-        let is_masking = |id: &ObjectId| self.record(*id).is_masking(*id) || self.has_waiting_companion(*id);
-        !draft.is_in_doubt && !draft.objects.iter().any(is_masking)
+        let is_masking = |id: &ObjectId| self.record(*id).is_masking(*id);
+        let earlier = self.drafts_before(draft).into_iter().filter_map(|id| self.draft(id));
+        let is_clear = |draft: &Draft| !draft.is_in_doubt && !draft.objects.iter().any(is_masking);
+        is_clear(draft) && earlier.into_iter().all(|it| is_clear(&it))
     }
 
     /// Whether a draft waits for no further step of a save, and may be sealed now.
     fn only_lingers(&self, id: DraftId) -> bool {
-        let timer = self.draft(id).filter(|it| self.may_seal_early(it)).and_then(|draft| draft.timer);
-        timer.is_some_and(|it| it.vacated.is_none() && it.due_ms <= self.header.clock_ms + LINGER_MS)
+        let Some(draft) = self.draft(id).filter(|it| self.may_seal_early(it)) else { return false };
+        let is_nearly_due = |it: Timer| it.vacated.is_none() && it.due_ms <= self.header.clock_ms + LINGER_MS;
+        if draft.units.is_empty() { draft.timer.is_some_and(is_nearly_due) } else { self.is_finished(id) }
+    }
+
+    /// Whether a draft has something for the log, and neither holds a file nor has left a name empty.
+    pub(super) fn is_finished(&self, id: DraftId) -> bool {
+        let Some(draft) = self.draft(id).filter(|it| it.timer.is_some() && !it.is_in_doubt) else { return false };
+        let sketches = draft.objects.iter().filter_map(|object| self.record(*object).sketch);
+        let is_filled = |left: &Vacancy| left.uid.is_none() || !self.tenants_at(&left.face.place).is_empty();
+        sketches.flat_map(|it| it.slots).all(|slot| slot.hold.is_none() && slot.vacancies.iter().all(is_filled))
     }
 
     /// Upkeep touches no others, since a stuck draft that is changed meets its bug again.
@@ -212,8 +228,11 @@ impl Edit<'_, '_> {
             journal.append(self.tree, self.by.uid, std::mem::take(&mut self.first));
         }
         self.follows.difference(&joined).for_each(|earlier| self.tree.seal(*earlier, journal));
+        let is_in_unit = || self.tree.view().draft(id).is_some_and(|draft| !draft.units.is_empty());
         match is_due {
-            true if joined.is_empty() && self.follows.is_empty() => self.tree.seal_as_it_is(id, journal),
+            true if joined.is_empty() && self.follows.is_empty() && !is_in_unit() => {
+                self.tree.seal_as_it_is(id, journal)
+            }
             true => self.tree.seal(id, journal),
             false => {}
         }
@@ -229,7 +248,10 @@ impl Edit<'_, '_> {
         let drafts: Vec<Draft> = joined.iter().map(|id| self.tree.take_draft(*id)).collect();
         let running = drafts.iter().filter_map(|draft| draft.timer).collect();
         let vacated = self.vacated.then(|| self.tree.note_stopwatch()).flatten();
-        let timer = self.timer(running, vacated);
+        let (mut timer, units) = (self.timer(running, vacated), self.units());
+        if let Some(timer) = timer.as_mut().filter(|_| !self.urgent && self.records.len() <= MAX_OBJECTS) {
+            timer.due_ms = self.due_in_turn(&units, timer.started_ms, timer.due_ms);
+        }
         let id = joined.first().copied().unwrap_or_else(|| self.tree.header.next_draft());
         let (objects, uid) = (self.records.iter().map(|(id, _)| *id).collect(), self.author());
         let mut slots = self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|it| &it.slots);
@@ -268,6 +290,7 @@ impl Edit<'_, '_> {
             dated,
             last_saves: drafts.iter().flat_map(|draft| draft.last_saves.clone()).collect(),
             stays: drafts.iter().flat_map(|draft| draft.stays.clone()).collect(),
+            units: units.all.into_iter().collect(),
         };
         self.tree.put_draft(id, &draft);
         (id, is_due && !is_in_doubt)
@@ -536,5 +559,6 @@ impl Draft {
     fn listings(&self, id: DraftId) -> impl Iterator<Item = (Key, u64)> {
         let rows = LISTS.into_iter().zip([Some(self.began), self.unsealed_since]);
         rows.filter_map(move |(row, count)| Some((Key::new().bytes(row).number(count?).number(id.0), count?)))
+            .chain(self.listings_in_units(id))
     }
 }

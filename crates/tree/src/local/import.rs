@@ -169,6 +169,7 @@ impl Loader<'_, '_> {
                 ino: self.tree.header.next_ino(),
                 superseded: None,
                 is_disowned: false,
+                is_held: false,
             };
             let record = Record { landed: vec![landed], ..Record::default() };
             self.tree.txn.set_object_row(

@@ -3,6 +3,7 @@
 //! Each is checked against what is shown ([`namespace`], [`save`]), made as an [`edit`] to faces,
 //! and joins a [`draft`], which [`seal`] later turns into operations.
 
+mod after;
 mod astray;
 pub(crate) mod call;
 mod claim;
@@ -14,6 +15,7 @@ mod edit;
 mod hold;
 mod import;
 mod last_save;
+pub(crate) mod layers;
 mod life;
 mod namespace;
 mod overtaken;
@@ -27,12 +29,14 @@ mod replace;
 pub(crate) mod rescue;
 pub(crate) mod resolution;
 mod resume;
+mod revisions;
 mod save;
 mod seal;
 pub(crate) mod sketch;
 mod stale;
 mod stall;
 mod twins;
+mod units;
 mod unread;
 mod unseen;
 

@@ -16,12 +16,6 @@ impl Tree<'_> {
     /// or closes its record. Otherwise it would vanish with its last file.
     pub(super) fn keep_directories(&mut self, uid: u32, call: &Call, journal: &mut dyn Journal) {
         let dirs = match call {
-            Call::Unlink(at, _) | Call::RemoveDir(at) if self.let_folder_wait(at) => return,
-            Call::Rename { from, to, mode, .. }
-                if from.dir != to.dir && *mode != RenameMode::Exchange && self.let_folder_wait(from) =>
-            {
-                vec![to.dir]
-            }
             Call::Create { at, .. } | Call::Unlink(at, _) | Call::RemoveDir(at) => vec![at.dir],
             Call::Rename { from, to, .. } => vec![from.dir, to.dir],
             Call::Dismiss { ino, kind: ConflictKind::DirectoryKept, .. } => vec![*ino],

@@ -58,22 +58,6 @@ impl View<'_> {
         load(self.rows, Table::Meta, REPEATS_KEY).unwrap_or_default()
     }
 
-    /// Whether a face has gone because another site has deleted its own fork, and the one that is left at that place has yet to land.
-    pub(crate) fn is_withdrawn_early(&self, old: &Face) -> bool {
-        let (id, record) = (old.seen.object, self.decoded(old.seen.object));
-        let Some(file) = record.object.as_ref().filter(|it| it.has_forked()) else { return false };
-        let is_withdrawn = |it: &Branch| {
-            it.deletion()
-                .is_some_and(|delete| delete.by.site == it.head.by.site && delete.by.site != self.site())
-                && record.incoming().any(|other| other.place == it.place)
-        };
-        file.branches.iter().any(is_withdrawn)
-            && file.branches.iter().all(|it| it.dismissed.is_none() || is_withdrawn(it))
-            && record.faces(id).is_empty()
-            && self.tenants_at(&old.place).is_empty()
-            && !self.awaits_refill(&old.place)
-    }
-
     /// Whether it is known to be one, and nothing more is to come of it or of its original.
     pub(super) fn can_settle(&self, repeat: &Repeat, hindsight: &Hindsight) -> bool {
         let is_busy = |id| {
@@ -82,6 +66,7 @@ impl View<'_> {
             record.tentative && !repeat.is_new_file()
                 || record.draft().is_some()
                 || record.incoming().next().is_some()
+                || record.is_held_back()
                 || self.is_under_lock(id)
         };
         // Equal files show as one, until a site that has only the original changes that.

@@ -15,7 +15,7 @@ use crate::local::sketch::{Before, Sketch, Slot};
 use crate::shown::face::{DRAFT, Face};
 use crate::tree::refresh_arrivals;
 use crate::view::Thing;
-use crate::{Branch, DraftId, Note, Tree, View};
+use crate::{DraftId, Note, Tree, View};
 
 /// An entry's date is at most this many seconds before it was logged, unless its site stood still between the two.
 pub const MAX_BACKDATING_S: i64 = 60;
@@ -55,6 +55,7 @@ impl Tree<'_> {
     /// Other sites' entries may have made conflict copies of its files meanwhile. Those are pinned,
     /// because a copy's name comes from its entry, and so would change under the user's eyes.
     pub fn seal(&mut self, id: DraftId, journal: &mut dyn Journal) {
+        let id = self.keep_units_in_order(id, journal);
         self.freeze_before_sealing(id);
         let dated = self.view().draft(id).and_then(|draft| draft.dated);
         let seconds = dated.map_or(self.now, |dated| dated.min(self.now)).parts().0;
@@ -259,19 +260,6 @@ impl Tree<'_> {
                     let (moved, pin) = moves_from(before.place.clone());
                     let guard = moved.as_ref().and_then(|moved| view.guard_for_move(before.seen, moved));
                     [moved, guard, pin].into_iter().flatten().for_each(|action| emit(before.seen, action));
-                    // A deleted file that stood in for its backup is at that name in the log, so the move does nothing.
-                    let never_left = |it: Branch| {
-                        it.place == place
-                            && it.former_places.iter().all(|former| former.place != before.place)
-                    };
-                    if before.place != place
-                        && view
-                            .branch_of(before.seen)
-                            .filter(|it| it.deletion().is_some())
-                            .is_some_and(never_left)
-                    {
-                        emit(before.seen, Action::Keep);
-                    }
                 }
                 let mut changes = Vec::new();
                 // Every fork of the file comes here, and equal attributes are told without decoding them.
@@ -373,9 +361,7 @@ impl Tree<'_> {
             slot.in_favour_of.clear();
             sketch.slots.extend(slot.now.is_some().then_some(slot));
         }
-        let shown = sketch.slots.iter().filter_map(|slot| slot.now.clone()).collect();
         record.sketch = held.then_some(sketch);
-        record.hold_back(shown);
         refresh_arrivals(id, &mut record);
         self.store(id, record);
     }

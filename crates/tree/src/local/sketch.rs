@@ -23,7 +23,7 @@ pub struct DraftId(pub u64);
 /// The faces of an object that is in a draft.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sketch {
-    /// `None` during the call that begins the sketch, and while it only holds the object back.
+    /// `None` during the call that begins the sketch.
     pub draft: Option<DraftId>,
     pub slots: Vec<Slot>,
 }

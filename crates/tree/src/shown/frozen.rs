@@ -1,4 +1,4 @@
-//! Other sites' changes that stay incoming because of a lock, or because other bytes are late.
+//! Other sites' changes that are admitted, and are not shown yet because of a lock.
 //!
 //! The log and the objects take such a change as usual, so commits and reclaiming go on. Only what is
 //! shown waits: the record is *frozen* with the faces that it had. That happens to
@@ -7,32 +7,22 @@
 //! - the [companions](Companion) of a locked database, and any file that comes to one of their names;
 //! - all of those also after the last lock has ended, until a log or journal that was left here has been
 //!   written into the database. It would corrupt any other version;
-//! - a companion whose database is incoming, locked or not. Removing `db-wal` needs no bytes, so it
-//!   would otherwise show before the `db` into which its commits were copied;
-//! - a file that goes because it was renamed over a frozen one. Its bytes would be shown nowhere;
-//! - a file that goes because one whose bytes are still on their way was moved over it. The name would be missing;
-//! - a file that goes because a version of it, whose bytes are still on their way, has become a backup. It is shown in
-//!   that one's stead, as if it had been moved;
-//! - a file that goes because another site has withdrawn its own side of a conflict, while the other side is on its way;
 //! - a file that is shown in a version which the fleet has forgotten, until a later one lands. That is the lot
 //!   of a site that is restored from an old backup;
-//! - a file that was deleted in favour of a [revision](super::revisions) whose bytes are still on their way.
+//! - a file that goes because it was renamed over a frozen one. Its bytes would be shown nowhere.
 //!
 //! Local calls act on frozen faces as on any others. Like [deferring](crate::local), freezing is done
 //! at the end of a command, so a lock that meets no change costs one row.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ops::Range;
 
-use hawser_model::{Body, Content, Lamport, ObjectId, Place, Seen, VersionId};
-use hawser_rules::{Dismissal, Position};
+use hawser_model::{Body, Content, ObjectId, Place, VersionId};
 use serde::{Deserialize, Serialize};
 
-use crate::shown::backups::Birth;
 use crate::shown::face::Face;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, decode_row, load};
-use crate::{Branch, Companion, DraftId, Event, Fate, Ino, Remains, Tree, View};
+use crate::{Companion, DraftId, Event, Fate, Ino, Tree, View};
 
 const LOCK_ROW: &[u8] = b"l";
 const LEFT_ROW: &[u8] = b"d";
@@ -46,7 +36,7 @@ const FORGOTTEN_ROW: &[u8] = b"o";
 enum Cause {
     /// The end of the locks on this file.
     Lock(Ino),
-    /// The bytes of this database, of this file that was moved over them, or of this backup of theirs.
+    /// The bytes of this file, which shows a forgotten version and which they were renamed over.
     Incoming(ObjectId),
     /// The object's own bytes, since the version that it shows is forgotten.
     Forgotten(ObjectId),
@@ -59,7 +49,7 @@ pub struct Frozen {
     pub object: ObjectId,
     /// The locked file that it waits for, which may be itself.
     pub lock: Option<Ino>,
-    /// Or else the file whose bytes it waits for: its database, what was moved over it, its backup or its revision.
+    /// Or else the file whose bytes it waits for.
     pub awaited: Option<ObjectId>,
     /// The size of the versions that would be shown instead.
     pub bytes: u64,
@@ -76,7 +66,7 @@ impl Cause {
     }
 }
 
-pub(super) fn wanted_by(event: &Event) -> Option<ObjectId> {
+fn wanted_by(event: &Event) -> Option<ObjectId> {
     if let Event::Wants(id) = event { Some(*id) } else { None }
 }
 
@@ -141,45 +131,17 @@ impl Tree<'_> {
             for file in Vec::from_iter(self.touched.events().filter_map(wanted_by)) {
                 self.unfreeze(Cause::Incoming(file));
                 self.unfreeze(Cause::Forgotten(file));
+                self.end_wait_for_revision(file);
             }
-            self.end_waits_for_revisions();
         }
         let mut changed = std::mem::take(&mut self.touched.files);
         // The locked files first, since the others are found by the names that those have.
-        let keeps_any = self.view().keeps_any();
-        if keeps_any {
+        if self.view().keeps_any() {
             changed.retain(|id, was| {
                 let lock = was.iter().find(|face| self.view().keeps(face.ino));
                 !lock.is_some_and(|face| self.freeze(*id, was, Cause::Lock(face.ino)))
             });
-        }
-        let is_companion = |face: &Face| Companion::of(&face.place.name).is_some();
-        let mut exposed = if keeps_any { Vec::from_iter(&changed) } else { self.without_the_plain(&changed) };
-        exposed.retain(|(_, was)| keeps_any || was.is_empty() || was.iter().any(is_companion));
-        let cause_of = |view: &View, &(&id, was): &(&ObjectId, &Vec<Face>)| {
-            let is = view.record(id).faces(id);
-            let mut places: Vec<&Place> = was.iter().chain(&is).map(|face| &face.place).collect();
-            places.dedup();
-            places.into_iter().find_map(|place| view.cause_at(place, &changed))
-        };
-        // Freezing one may give the next a cause, or take it away.
-        let unaffected = self.view().map(&exposed, cause_of).into_iter().take_while(Option::is_none).count();
-        let mut frozen = Vec::new();
-        for file @ (id, was) in &exposed[unaffected..] {
-            let cause = cause_of(&self.view(), file);
-            frozen.extend(cause.filter(|cause| self.freeze(**id, was, *cause)).map(|_| **id));
-        }
-        frozen.iter().for_each(|id| drop(changed.remove(id)));
-        self.freeze_files_moved_over(&mut changed);
-        self.freeze_files_backed_up(&mut changed);
-        let withdrawn = self.view().map(&self.without_the_plain(&changed), |view, (id, was)| {
-            let is_early = |old| view.is_withdrawn_early(old) && !view.decoded(**id).has_left_regardless(old);
-            was.iter().any(is_early).then_some(**id)
-        });
-        for id in withdrawn.into_iter().flatten() {
-            if self.freeze(id, &changed[&id], Cause::Incoming(id)) {
-                changed.remove(&id);
-            }
+            self.freeze_files_at_locked_names(&mut changed);
         }
         let awaiting = self.view().map(&self.without_the_plain(&changed), |view, (id, was)| {
             view.awaits_successor(**id, was).then_some(**id)
@@ -188,86 +150,31 @@ impl Tree<'_> {
         forgotten.retain(|id| self.freeze(*id, &changed[id], Cause::Forgotten(*id)));
         forgotten.iter().for_each(|id| drop(changed.remove(id)));
         self.freeze_files_renamed_over_frozen(&mut changed, &forgotten);
-        self.keep_for_revisions(&mut changed);
         changed
     }
 
-    pub(super) fn without_the_plain<'c>(
+    fn freeze_files_at_locked_names(&mut self, changed: &mut BTreeMap<ObjectId, Vec<Face>>) {
+        let lock_of = |view: &View, &(&id, was): &(&ObjectId, &Vec<Face>)| {
+            let is = view.record(id).faces(id);
+            let mut places: Vec<&Place> = was.iter().chain(&is).map(|face| &face.place).collect();
+            places.dedup();
+            places.into_iter().find_map(|place| view.lock_over(place))
+        };
+        // Freezing one may give the next a lock to wait for, or take it away.
+        let (exposed, mut frozen) = (Vec::from_iter(&*changed), Vec::new());
+        let unaffected = self.view().map(&exposed, lock_of).into_iter().take_while(Option::is_none).count();
+        for file @ (id, was) in &exposed[unaffected..] {
+            let lock = lock_of(&self.view(), file);
+            frozen.extend(lock.filter(|lock| self.freeze(**id, was, Cause::Lock(*lock))).map(|_| **id));
+        }
+        frozen.iter().for_each(|id| drop(changed.remove(id)));
+    }
+
+    fn without_the_plain<'c>(
         &self,
         changed: &'c BTreeMap<ObjectId, Vec<Face>>,
     ) -> Vec<(&'c ObjectId, &'c Vec<Face>)> {
         changed.iter().filter(|(id, _)| !self.touched.plain.contains(id)).collect()
-    }
-
-    /// Keeps the files that were deleted by the entry that moved another to their name, if that shows nothing yet.
-    fn freeze_files_moved_over(&mut self, changed: &mut BTreeMap<ObjectId, Vec<Face>>) {
-        let mut taken = HashMap::new();
-        for id in self.touched.moved_ahead.iter().copied().filter(|_| !changed.is_empty()) {
-            let record = self.view().record(id);
-            let shown = record.sealed_faces(id);
-            let blank =
-                record.incoming().filter(|branch| shown.iter().all(|face| face.place != branch.place));
-            taken.extend(blank.map(|it| (self.name_row(&it.place).1, (id, it.arrival.lamport))));
-        }
-        if taken.is_empty() {
-            return;
-        }
-        changed.retain(|id, was| {
-            let newcomer = was.iter().find_map(|old| {
-                let (view, (newcomer, came_at)) = (self.view(), taken.get(&self.name_row(&old.place).1)?);
-                let went_at = view.branch_of(old.seen)?.deletion()?.lamport;
-                let is_replaced =
-                    view.tenants_at(&old.place).is_empty() && view.was_filled(&old.place, went_at..*came_at);
-                is_replaced.then_some(newcomer)
-            });
-            !newcomer.is_some_and(|newcomer| self.freeze(*id, was, Cause::Incoming(*newcomer)))
-        });
-    }
-
-    /// Keeps the files that were deleted by the entry that made a backup of a later version, if that shows nothing yet.
-    /// They take the backup's name if it is free, since the program's next save wants theirs. A conflict copy may stay one.
-    fn freeze_files_backed_up(&mut self, changed: &mut BTreeMap<ObjectId, Vec<Face>>) {
-        let view = self.view();
-        let gone = view.map(&self.without_the_plain(changed), |view, &(&id, was)| {
-            let (is, mut gone) = (view.record(id).faces(id), Vec::new());
-            for old in was.iter().filter(|old| !view.has_successor(old, &is)) {
-                let deleted = view.deleted_after(old.seen).into_iter().filter(|(_, body)| *body != old.body);
-                gone.extend(deleted.map(|(by, body)| ((by.lamport, by.by.site, body), old.clone())));
-            }
-            gone
-        });
-        let mut gone: HashMap<_, _> = gone.into_iter().flatten().collect();
-        let wanting = self.touched.events().filter(|_| !gone.is_empty()).filter_map(wanted_by);
-        // The backup has come earlier if the delete takes effect only in a new order.
-        let births = gone.keys().map(|(lamport, site, body)| Birth::new(*lamport, *site, body));
-        let earlier = births.flat_map(|birth| view.incoming_with(birth));
-        let incoming = Vec::from_iter(BTreeSet::from_iter(wanting.chain(earlier)));
-        let blank = view.map(&incoming, |view, &id| view.record(id).faces(id).is_empty().then_some(id));
-        for backup in blank.into_iter().flatten() {
-            let record = self.view().record(backup);
-            let made = self.view().old_version(Seen { object: backup, version: backup.0 });
-            for Branch { head, place, .. } in record.incoming() {
-                let mut versions = [head].into_iter().chain(made.iter().map(|made| &made.version));
-                let Some(old) =
-                    versions.find_map(|it| gone.remove(&(it.lamport, it.by.site, it.body.clone())))
-                else {
-                    continue;
-                };
-                // What was saved in one directory may have been private there, and is never shown in another.
-                let mut places =
-                    [place, &old.place].into_iter().filter(|place| place.parent == old.place.parent);
-                let was_copy = || View::new(self.txn.below()).thing(old.ino).is_ok_and(|it| !it.holds_place);
-                let free = places.find(|place| self.view().is_free(place)).cloned();
-                let free = free.or_else(|| was_copy().then(|| old.place.clone()));
-                if let Some(place) = free.filter(|_| record.faces(backup).is_empty())
-                    && changed.remove(&old.seen.object).is_some()
-                {
-                    let id = old.seen.object;
-                    let faces = [self.view().record(id).faces(id), vec![Face { place, ..old }]].concat();
-                    self.freeze_as(id, faces, Cause::Incoming(backup));
-                }
-            }
-        }
     }
 
     /// One that is frozen for this may in turn hide bytes that came to it from a third.
@@ -336,14 +243,8 @@ impl Tree<'_> {
             self.txn.delete(Table::Locked, cause.key());
             self.header.totals.frozen -= 1;
         }
-        objects.into_iter().for_each(|id| self.show_as_logged(id));
-    }
-
-    pub(super) fn show_as_logged(&mut self, id: ObjectId) {
-        let mut record = self.view().record(id);
-        if let Some(shown) = record.frozen.take() {
-            record.hold_back(shown);
-            self.store(id, record);
+        for id in objects {
+            self.store(id, Record { frozen: None, ..self.view().record(id) });
         }
     }
 }
@@ -371,64 +272,16 @@ impl View<'_> {
 
     /// The locked file that wants a place, or whose companion's it is.
     pub(crate) fn lock_over(&self, place: &Place) -> Option<Ino> {
-        match self.cause_at(place, &BTreeMap::new())? {
-            Cause::Lock(ino) => Some(ino),
-            Cause::Incoming(_) | Cause::Forgotten(_) => None,
-        }
+        let lock_at = |place: &Place| {
+            let tenants = self.keeps_any().then(|| self.tenants_at(place))?;
+            tenants.iter().map(|tenant| tenant.ino).find(|ino| self.keeps(*ino))
+        };
+        lock_at(place).or_else(|| lock_at(&Place { name: Companion::of(&place.name)?.1, ..*place }))
     }
 
     /// All the files that other sites' changes are kept from.
     pub(crate) fn kept_files(&self) -> Vec<Ino> {
         [LOCK_ROW, LEFT_ROW].map(|row| self.files_with(row)).concat()
-    }
-
-    /// Whether a place has passed straight from one file to the next, from the first of two entries to the second.
-    fn was_filled(&self, place: &Place, Range { start: mut at, end }: Range<Lamport>) -> bool {
-        let stay = |it: Remains| Some((it.branch.arrival.lamport, it.branch.removal()?.lamport));
-        let mut stays: BTreeMap<_, _> =
-            self.remains(place.parent, Some(&place.name)).filter_map(stay).collect();
-        while let Some(left_at) = stays.remove(&at).filter(|_| at != end) {
-            at = left_at;
-        }
-        at == end
-    }
-
-    /// Whether one of `faces` is `old`, or was made from it. Its line cannot tell, since a new order may have put it on a fork.
-    fn has_successor(&self, old: &Face, faces: &[Face]) -> bool {
-        if faces.is_empty() || faces.iter().any(|face| face.seen == old.seen) {
-            return !faces.is_empty();
-        }
-        let Some(object) = self.object(old.seen.object) else { return true };
-        let position = |face: &Face| Some(self.find(&object, face.seen)?.position());
-        faces.iter().any(|face| match position(face).zip(position(old)) {
-            Some((later, earlier)) => object.descends(later, earlier),
-            None => face.line == old.line,
-        })
-    }
-
-    /// The deletes of versions that were made from `seen`, each with the bytes that its author saw.
-    /// If `seen` has been forgotten, any version may have been.
-    fn deleted_after(&self, seen: Seen) -> Vec<(Dismissal, Body)> {
-        let Some(object) = self.object(seen.object) else { return Vec::new() };
-        let found = self.find(&object, seen).map(|found| found.position());
-        let deleted = |(index, branch): (usize, &Branch)| {
-            let delete = branch.dismissed.filter(|it| !it.absorbed)?;
-            let position = Position { branch: index, depth: delete.depth };
-            if found.is_some_and(|found| !object.descends(position, found) || position == found) {
-                return None;
-            } else if delete.depth == branch.head.depth {
-                return Some((delete, branch.head.body.clone()));
-            }
-            // Another site has saved on top of it.
-            let mut older = self.superseded(seen.object).filter_map(|old| self.find(&object, old));
-            Some((delete, older.find(|old| old.position() == position)?.version.body))
-        };
-        object.branches.iter().enumerate().filter_map(deleted).collect()
-    }
-
-    /// Whether nothing has a place, and no program here may be about to refill it.
-    pub(super) fn is_free(&self, place: &Place) -> bool {
-        self.tenants_at(place).is_empty() && !self.awaits_refill(place)
     }
 
     pub(crate) fn is_contested(&self, face: &Face) -> bool {
@@ -471,11 +324,6 @@ impl View<'_> {
         self.file_at(&place).map(|file| file.ino()).filter(|successor| *successor != ino)
     }
 
-    /// Whether a companion is frozen until this database has landed. Sealing a move of the database ends that too.
-    pub(crate) fn has_waiting_companion(&self, database: ObjectId) -> bool {
-        !self.frozen_for(Cause::Incoming(database)).is_empty()
-    }
-
     /// Whether an object is shown as it was, and not as the log has it.
     pub fn is_frozen(&self, id: ObjectId) -> bool {
         self.header.totals.frozen > 0 && self.decoded(id).frozen.is_some()
@@ -515,7 +363,7 @@ impl View<'_> {
             .collect()
     }
 
-    /// All the files that are frozen for a lock or a database, or will be again once their draft is sealed.
+    /// All the files that are frozen for a lock or another file, or will be again once their draft is sealed.
     pub fn frozen(&self) -> Vec<Frozen> {
         let mut frozen = BTreeMap::new();
         for (cause, objects) in self.frozen_by_cause() {
@@ -568,27 +416,6 @@ impl View<'_> {
     fn frozen_for(&self, cause: Cause) -> BTreeSet<ObjectId> {
         let row = (self.header.totals.frozen > 0).then(|| load(self.rows, Table::Locked, cause.key()));
         row.flatten().map(|(_, objects): (Cause, _)| objects).unwrap_or_default()
-    }
-
-    /// Why another site may not change what is at `place` just now.
-    fn cause_at(&self, place: &Place, changed: &BTreeMap<ObjectId, Vec<Face>>) -> Option<Cause> {
-        let lock_at = |place: &Place| {
-            let tenants = self.keeps_any().then(|| self.tenants_at(place))?;
-            tenants.iter().find(|tenant| self.keeps(tenant.ino)).map(|tenant| Cause::Lock(tenant.ino))
-        };
-        lock_at(place).or_else(|| {
-            let database = Place { name: Companion::of(&place.name)?.1, ..*place };
-            // A database that is saved faster than it can be sent is always incoming, and moves on all the same.
-            let is_late = |id: &ObjectId| {
-                let record = self.record(*id);
-                let is_new = |was: &Vec<Face>| {
-                    record.faces(*id).iter().any(|is| was.iter().all(|was| was.body != is.body))
-                };
-                !changed.get(id).is_some_and(is_new) && record.incoming().next().is_some()
-            };
-            let late = || self.tenants_at(&database).into_iter().map(|tenant| tenant.object).find(is_late);
-            lock_at(&database).or_else(|| late().map(Cause::Incoming))
-        })
     }
 
     pub(crate) fn tenants_at(&self, place: &Place) -> Vec<crate::shown::index::Tenant> {

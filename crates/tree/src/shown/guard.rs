@@ -27,7 +27,7 @@ use crate::shown::face::Face;
 use crate::{Ascent, Call, DraftId, Ino, Item, Journal, Reader, Tree, View};
 
 /// Whether `reader` could surely pass `barriers`, behind which `author` has saved something.
-fn has_passed(reader: Reader, barriers: &Barriers, author: u32) -> bool {
+pub(super) fn has_passed(reader: Reader, barriers: &Barriers, author: u32) -> bool {
     let passes = |barrier: &Barrier| {
         matches!(barrier, Barrier::Directory(_)) && reader.uid == author
             || barrier.surely_admits(reader.uid, reader.groups)

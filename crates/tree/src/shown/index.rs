@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 use crate::local::{confined_key, stray_key};
 use crate::shown::depth::parent_of;
 use crate::shown::face::Face;
-use crate::shown::newcomers::Newcomer;
+use crate::shown::held::Stirred;
 use crate::shown::record::{Landed, Record};
 use crate::shown::shared::Refacing;
 use crate::storage::{Forked, Key, Table, load};
-use crate::{At, Companion, Digest, Event, Forsaken, Ino, Totals, Tree, View, shown::conflict_name};
+use crate::{At, Digest, Event, Forsaken, Ino, Totals, Tree, View, shown::conflict_name};
 
 /// One of the faces that want a place: enough to list it without reading its record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,10 +59,6 @@ impl Tree<'_> {
         // A draft shows what it has, and the object is frozen anew when that is sealed.
         new.frozen = new.frozen.take().filter(|_| new.draft().is_none());
         let (was, is) = (old.faces(id), new.faces(id));
-        if new.occupied && is.is_empty() && self.unlist_waiting(id) {
-            // It has now been removed here too.
-            new.occupied = self.view().holds_anything(id);
-        }
         // Most entries change nothing that is shown until their bytes land, and the others one fork of many.
         let (gone, come) = (without(&was, &is), without(&is, &was));
         let differs =
@@ -84,16 +80,19 @@ impl Tree<'_> {
         self.index_vacancies(id, old, &new);
         self.index_remains(id, old, &new);
         self.index_missing(id, old, &new);
-        self.index_backups(id, old, &mut new);
         self.touched.awaited.exchange(old, &new);
-        self.touched.newcomers.extend(Newcomer::of(self.header.origin.site, id, old, &new));
+        if self.header.totals.held_entries > 0 && !has_the_same_there(old, &new) {
+            self.touched.stirred.objects.insert(id);
+        }
         self.touched.conflicts |= old.frozen.is_some() != new.frozen.is_some();
         self.touched.forsaken.extend(new.forsaken(id, &was));
 
         let (old_share, new_share) = (share(id, old, &gone), share(id, &new, &come));
         self.header.totals.exchange(&old_share, &new_share);
         let noted = |faces: &[Face]| faces.iter().any(Face::is_noted);
-        let seeks = |record: &Record| record.incoming().chain(record.missing()).next().is_some();
+        let seeks = |record: &Record| {
+            record.incoming().chain(record.missing()).next().is_some() || record.lacking_pins().next().is_some()
+        };
         self.flag(Table::Incoming, &Key::of(id), seeks(old), seeks(&new));
         self.flag(Table::Unstored, &Key::of(id), old_share.unstored_files > 0, new_share.unstored_files > 0);
         self.flag(Table::Hiding, &Key::of(id), old_share.hiding > 0, new_share.hiding > 0);
@@ -116,13 +115,11 @@ impl Tree<'_> {
             || is_missing && (&old.object, &old.landed) != (&new.object, &new.landed)
             || !old.incoming().map(wanted).eq(new.incoming().map(wanted))
             || !old.owed_fallbacks().eq(new.owed_fallbacks())
+            || !old.lacking_pins().eq(new.lacking_pins())
         {
             self.touched.add(Event::Wants(id));
         } else if !old.incoming().map(stored).eq(new.incoming().map(stored)) {
             self.touched.add(Event::Ashore(id));
-        }
-        if new.incoming().any(|branch| !branch.former_places.is_empty()) {
-            self.touched.moved_ahead.insert(id);
         }
         self.touched.plain.remove(&id);
         if new.draft().is_some() {
@@ -136,7 +133,6 @@ impl Tree<'_> {
             if let [is] = &is[..]
                 && [old, &new].into_iter().all(is_plain)
                 && was.iter().all(|was| was.place == is.place)
-                && Companion::of(&is.place.name).is_none()
             {
                 self.touched.plain.insert(id);
             }
@@ -205,6 +201,17 @@ fn without<'a>(faces: &'a [Face], others: &[Face]) -> Vec<&'a Face> {
     faces.iter().filter(|face| !others.contains(face)).collect()
 }
 
+/// Whether no version can have come to be [there](super::held), or to be so with other entries.
+fn has_the_same_there(old: &Record, new: &Record) -> bool {
+    let ends = |record: &Record| {
+        let branches = record.object.iter().flat_map(|object| &object.branches);
+        let ended = branches.filter(|it| it.dismissed.is_some() || it.is_missing());
+        Vec::from_iter(ended.map(|it| (it.head.id, it.dismissed, it.is_missing())))
+    };
+    let version = |landed: &Landed| landed.version;
+    old.landed.iter().map(version).eq(new.landed.iter().map(version)) && ends(old) == ends(new)
+}
+
 /// One object's part of the totals, with only `faces` shown.
 fn share(id: ObjectId, record: &Record, faces: &[&Face]) -> Totals {
     let size = |branch: &Branch| branch.head.body.bytes_apart().map_or(0, |content| content.size);
@@ -223,6 +230,8 @@ fn share(id: ObjectId, record: &Record, faces: &[&Face]) -> Totals {
         left_databases: 0,
         frozen: 0,
         conflict_changes: 0,
+        held_entries: 0,
+        overdue_looks: 0,
         hiding: u64::from(!record.hidden_bodies(id).is_empty()),
     }
 }
@@ -244,15 +253,13 @@ pub(crate) struct Touched {
     pub has_local_change: bool,
     /// Files that the log has changed, with the faces that they had.
     pub files: BTreeMap<ObjectId, Vec<Face>>,
-    /// Those of them that have only appeared, or got another version where they were, and have no fork and are no companion.
+    /// Those of them that have only appeared, or got another version where they were, and have no fork.
     /// Nothing but a lock or a draft can make such a change wait.
     pub plain: HashSet<ObjectId>,
-    /// Files that it has changed which have been moved, and whose bytes are still on their way.
-    pub moved_ahead: BTreeSet<ObjectId>,
     /// Objects that it has stored, which may have been shown, and which were or are [in flux](Record::is_in_flux).
     pub in_flux: BTreeSet<ObjectId>,
     pub forsaken: Vec<Forsaken>,
-    pub newcomers: Vec<Newcomer>,
+    pub stirred: Stirred,
     /// The two lists of drafts have none below these counts. Each entry would otherwise step over all that were sealed before it.
     pub draft_floors: [AtomicU64; 2],
 }
@@ -318,10 +325,9 @@ impl Touched {
             }
         }
         self.events.extend(part.events);
-        self.moved_ahead.extend(part.moved_ahead);
         self.in_flux.extend(part.in_flux);
         self.forsaken.extend(part.forsaken);
-        self.newcomers.extend(part.newcomers);
+        self.stirred.absorb(part.stirred);
         self.conflicts |= part.conflicts;
         self.awaited.absorb(part.awaited);
     }

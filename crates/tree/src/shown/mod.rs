@@ -2,7 +2,6 @@
 //! so it may differ between sites, and between releases. What may not is in [`hawser_rules`].
 
 pub(crate) mod awaited;
-pub(crate) mod backups;
 pub(crate) mod choice;
 pub(crate) mod companion;
 pub(crate) mod conflict_name;
@@ -12,16 +11,16 @@ pub(crate) mod edited_attrs;
 pub(crate) mod face;
 pub(crate) mod frozen;
 pub(crate) mod guard;
+pub(crate) mod held;
 pub(crate) mod hidden;
 pub(crate) mod index;
+pub(crate) mod legacy;
 pub(crate) mod listing;
 pub(crate) mod lock_name;
 pub(crate) mod locked_names;
 pub(crate) mod missing;
-pub(crate) mod newcomers;
 pub(crate) mod record;
 pub(crate) mod renamed;
-pub(crate) mod revisions;
 pub(crate) mod rights_ahead;
 pub(crate) mod shared;
 pub(crate) mod sides;

@@ -2,17 +2,20 @@
 //!
 //! A version is shown if its bytes are here, nobody has deleted it, and the same cannot be said of
 //! a version made from it. So a site goes on showing what it had until newer bytes have landed.
+//! An entry that is [held](super::held) counts for none of that.
 
-use hawser_model::{Added, Body, Content, Lamport, ObjectId, Passage, Place, Seen, SiteId, Time, VersionId};
+use hawser_model::{Added, Barriers, Body, Content, ObjectId, Passage, Place, Seen, Time, VersionId};
 use hawser_rules::{Branch, Object, OldVersion, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::local::sketch::{Sketch, Slot};
 use crate::local::{Stray, Unseen};
-use crate::shown::backups::Birth;
 use crate::shown::choice::Choice;
-use crate::shown::face::{DRAFT, Face};
+use crate::shown::face::Face;
 use crate::{DraftId, Ino, LastSaves};
+
+/// So many of a file's versions that have landed are kept while their entries are held.
+const MAX_STOCKED: usize = 8;
 
 /// One row of `Table::Objects`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,11 +24,11 @@ pub(crate) struct Record {
     pub object: Option<Object>,
     /// Some of those entries are tentative.
     pub tentative: bool,
-    /// The versions whose bytes are here, less those with a descendant that is here too.
+    /// The versions whose bytes are here, less those with a descendant that is here too and is not held.
     pub landed: Vec<Landed>,
-    /// This is a removed directory, and something in it is shown, or it [waits for a revision](crate::shown::revisions).
+    /// This is a removed directory, and something in it is shown.
     pub occupied: bool,
-    /// While a draft holds the object, or it is held back for a fork, its faces come from here.
+    /// While a draft holds the object, its faces come from here.
     pub sketch: Option<Sketch>,
     /// Who created its files at this site, until they are renamed.
     pub makers: Vec<Maker>,
@@ -45,9 +48,24 @@ pub(crate) struct Record {
     pub moved_from: Vec<(u32, Place)>,
     pub ctime: Time,
     pub atime: Option<Time>,
-    /// Of those versions that [may be backups](crate::shown::backups), until it is shown.
+    /// No longer written.
     #[serde(with = "Added::<2917>")]
-    pub births: Vec<Birth>,
+    pub births: Vec<[u8; 8]>,
+    /// What stands for `object` in all that is shown, while some of its moves or removals are held.
+    #[serde(with = "Added::<7303>")]
+    pub admitted: Option<Box<Admitted>>,
+    /// The superseded or deleted versions that held entries need.
+    #[serde(with = "Added::<7304>")]
+    pub pinned: Vec<VersionId>,
+}
+
+/// An object without the moves and removals that are held.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Admitted {
+    /// It has the same versions on the same branches.
+    pub object: Object,
+    /// The barriers that it has been shown behind since then.
+    pub behind: Barriers,
 }
 
 /// What tells the temporary file of a save from a document.
@@ -78,6 +96,9 @@ pub(crate) struct Landed {
     /// Part of it is damaged, so it is shown and not vouched for, until it lands again.
     #[serde(with = "Added::<5281>")]
     pub is_disowned: bool,
+    /// Its entry is held, so it is only in stock.
+    #[serde(with = "Added::<7305>")]
+    pub is_held: bool,
 }
 
 impl Record {
@@ -91,7 +112,17 @@ impl Record {
 
     /// Whether a draft, a lock or late bytes decide what is shown of it, and not the log.
     pub fn is_kept_as_it_was(&self) -> bool {
-        self.sketch.is_some() || self.frozen.is_some()
+        self.sketch.is_some() || self.frozen.is_some() || self.is_held_back()
+    }
+
+    /// Whether a held entry would change what is shown.
+    pub fn is_held_back(&self) -> bool {
+        self.admitted.is_some() || self.landed.iter().any(|it| it.is_held)
+    }
+
+    /// The object, as if the held entries had moved and removed nothing.
+    pub fn admitted_object(&self) -> Option<&Object> {
+        self.admitted.as_ref().map(|it| &it.object).or(self.object.as_ref())
     }
 
     /// Whether it may be shown otherwise than the committed entries alone would have it.
@@ -110,10 +141,10 @@ impl Record {
         self.sketch.as_ref()?.draft
     }
 
-    /// What the log alone would have this site show.
+    /// What the admitted entries alone would have this site show.
     pub fn sealed_faces(&self, id: ObjectId) -> Vec<Face> {
-        let Some(object) = &self.object else { return Vec::new() };
-        self.landed_versions()
+        let Some(object) = self.admitted_object() else { return Vec::new() };
+        self.admitted_versions()
             .filter(|(found, _)| self.occupied || !object.is_dismissed(found.position()))
             .map(|(found, ino)| Face::new(id, object, &found, ino))
             .collect()
@@ -124,14 +155,22 @@ impl Record {
         if self.landed.iter().any(|landed| landed.version == face.seen.version) {
             return Some(face);
         }
-        let (found, ino) = self.landed_versions().find(|(found, _)| found.version.body == face.body)?;
-        Some(Face::new(face.seen.object, self.object.as_ref()?, &found, ino))
+        let (found, ino) = self.admitted_versions().find(|(found, _)| found.version.body == face.body)?;
+        Some(Face::new(face.seen.object, self.admitted_object()?, &found, ino))
     }
 
     pub fn landed_versions(&self) -> impl Iterator<Item = (OldVersion, Ino)> {
-        self.landed.iter().filter_map(|landed| {
-            Some((self.object.as_ref()?.find(landed.version, || landed.superseded.clone())?, landed.ino))
-        })
+        self.landed.iter().filter_map(|landed| Some((self.version_of(landed)?, landed.ino)))
+    }
+
+    /// Those of them whose entries are not held. None was made from another.
+    pub fn admitted_versions(&self) -> impl Iterator<Item = (OldVersion, Ino)> {
+        let admitted = self.landed.iter().filter(|landed| !landed.is_held);
+        admitted.filter_map(|landed| Some((self.version_of(landed)?, landed.ino)))
+    }
+
+    fn version_of(&self, landed: &Landed) -> Option<OldVersion> {
+        self.object.as_ref()?.find(landed.version, || landed.superseded.clone())
     }
 
     /// Whether the version at `position`, or one made from it, has landed.
@@ -140,19 +179,60 @@ impl Record {
         self.landed_versions().any(|(here, _)| object.descends(here.position(), position))
     }
 
-    /// Notes that a version's bytes are here.
+    /// Likewise, by an entry that is not held.
+    pub fn has_admitted(&self, position: Position) -> bool {
+        let Some(object) = &self.object else { return false };
+        self.admitted_versions().any(|(here, _)| object.descends(here.position(), position))
+    }
+
+    /// Notes that the bytes of a version are here, whose entry is not held.
     pub fn land(&mut self, found: OldVersion, ino: Ino) {
-        self.landed.iter_mut().for_each(|landed| landed.is_disowned &= landed.version != found.version.id);
-        let Some(object) = self.object.as_ref().filter(|_| !self.has_reached(found.position())) else {
-            return;
-        };
-        self.landed.retain(|landed| {
-            let earlier = object.find(landed.version, || landed.superseded.clone());
-            earlier.is_some_and(|earlier| !object.descends(found.position(), earlier.position()))
-        });
         let version = found.version.id;
+        if self.stock(found, ino) {
+            self.admit(version);
+        }
+    }
+
+    /// Likewise, if it is held. Returns whether that is news.
+    pub fn stock(&mut self, found: OldVersion, ino: Ino) -> bool {
+        let version = found.version.id;
+        self.landed.iter_mut().for_each(|landed| landed.is_disowned &= landed.version != version);
+        let is_known = self.has_admitted(found.position()) || self.landed.iter().any(|it| it.version == version);
+        let Some(object) = self.object.as_ref().filter(|_| !is_known) else { return false };
+        // The oldest are the likeliest to be admitted next.
+        let is_spare = |landed: &Landed| {
+            landed.is_held && !self.pinned.contains(&landed.version) && self.precedes(landed, found.position())
+        };
+        if self.landed.iter().filter(|it| is_spare(it)).count() >= MAX_STOCKED {
+            let newest = self.landed.iter().rposition(is_spare).expect("there are some");
+            self.landed.remove(newest);
+        }
         let superseded = (object.branches[found.branch].head.id != version).then_some(found);
-        self.landed.push(Landed { version, ino, superseded, is_disowned: false });
+        self.landed.push(Landed { version, ino, superseded, is_disowned: false, is_held: true });
+        true
+    }
+
+    /// Has a version that is in stock take the place of those that it was made from.
+    pub fn admit(&mut self, version: VersionId) {
+        let landed = self.landed.iter().find(|it| it.version == version);
+        let Some(position) = landed.and_then(|it| self.version_of(it)).map(|it| it.position()) else { return };
+        let stays = |it: &&Landed| it.version == version || !self.precedes(it, position);
+        let admitted = |it: &Landed| Landed { is_held: it.is_held && it.version != version, ..it.clone() };
+        self.landed = self.landed.iter().filter(stays).map(admitted).collect();
+    }
+
+    /// One that the object no longer has counts too.
+    fn precedes(&self, landed: &Landed, later: Position) -> bool {
+        let earlier = self.object.as_ref().zip(self.version_of(landed));
+        earlier.is_none_or(|(object, earlier)| object.descends(later, earlier.position()))
+    }
+
+    /// The pinned versions that have yet to land.
+    pub fn lacking_pins(&self) -> impl Iterator<Item = VersionId> {
+        let is_lacking = |(at, version): &(usize, &VersionId)| {
+            !self.pinned[..*at].contains(version) && self.landed.iter().all(|it| it.version != **version)
+        };
+        self.pinned.iter().enumerate().filter(is_lacking).map(|(_, version)| *version)
     }
 
     /// Branches that have not been deleted.
@@ -181,109 +261,12 @@ impl Record {
     }
 
     pub fn is_removed_directory(&self) -> bool {
-        self.object.as_ref().is_some_and(|object| object.is_directory() && object.trunk().removal().is_some())
+        self.admitted_object().is_some_and(|object| object.is_directory() && object.trunk().removal().is_some())
     }
 
-    /// The places that showing what the log says, instead of `shown`, would leave empty or give to an
-    /// older version, only because the fork that is to have the name is still incoming. That is how
-    /// a pin looks from a site that lacks the holder's bytes: the copy moves aside at once.
-    pub fn awaited_places(&self, shown: &[Face]) -> Vec<Place> {
-        let Some(object) = self.object.as_ref().filter(|object| object.has_forked()) else {
-            return Vec::new();
-        };
-        let is_filled = |place: &Place| {
-            self.landed_versions().any(|(here, _)| {
-                let (branch, version) = (&object.branches[here.branch], &here.version);
-                let belongs = version.id == branch.head.id
-                    || version.lamport >= branch.arrival.lamport
-                    || shown.iter().any(|face| (face.seen.version, &face.place) == (version.id, place));
-                branch.place == *place && belongs && !object.is_dismissed(here.position())
-            })
-        };
-        let is_awaited =
-            |place: &Place| self.incoming().any(|branch| branch.place == *place) && !is_filled(place);
-        let awaiting = shown.iter().filter(|face| is_awaited(&face.place) && !self.has_left_regardless(face));
-        awaiting.map(|face| face.place.clone()).collect()
-    }
-
-    /// The site whose delete or move has taken a face from its place, in the log, and when. A pin is nobody's wish.
-    pub fn departure(&self, face: &Face) -> Option<(SiteId, Lamport)> {
-        let object = self.object.as_ref()?;
-        let here = self.landed_in_stead_of(face)?.position();
-        let branch = &object.branches[here.branch];
-        let mut deletes = object.branches.iter().enumerate().filter_map(|(branch, it)| {
-            it.dismissed.filter(|delete| object.descends(Position { branch, depth: delete.depth }, here))
-        });
-        let is_moved = branch.place != face.place && branch.pinned_from.is_none();
-        let delete = deletes.next().map(|it| (it.by.site, it.lamport));
-        delete.or(is_moved.then_some((branch.arrival.by.site, branch.arrival.lamport)))
-    }
-
-    /// The version of a face, or else the one that has landed on its branch since.
-    fn landed_in_stead_of(&self, face: &Face) -> Option<OldVersion> {
-        let branches = &self.object.as_ref()?.branches;
-        let line = |it: &OldVersion| branches[it.branch].fork.map_or(face.seen.object.0, |(first, _)| first);
-        let here = || self.landed_versions().map(|(found, _)| found);
-        here()
-            .find(|it| it.version.id == face.seen.version)
-            .or_else(|| here().find(|it| line(it) == face.line))
-    }
-
-    /// Whether a face was taken from its place by a site that shows no sign of having had the forks which are coming there.
-    /// That does not wait for them: perhaps only their author has the bytes, and it may be away for weeks.
-    pub fn has_left_regardless(&self, face: &Face) -> bool {
-        let Some((site, left_at)) = self.departure(face) else { return false };
-        let may_have_had = |Branch { head, fork, arrival, keepers, .. }: &Branch| {
-            head.stored
-                || head.by.site == site
-                || fork.is_some_and(|(first, _)| first.origin.site == site)
-                || arrival.by.site == site && arrival.lamport >= head.lamport.min(left_at)
-                || keepers.iter().any(|keeper| keeper.site == site && keeper.at >= left_at)
-        };
-        !self.incoming().any(|fork| fork.place == face.place && may_have_had(fork))
-            && self.owed_fallbacks().next().is_none()
-    }
-
-    /// Keeps the faces of `shown` that touch the [`Self::awaited_places`] where they were, and lets the
-    /// log decide all else. A draft shows what it has in any case, and asks this when it is sealed.
-    pub fn hold_back(&mut self, shown: Vec<Face>) {
-        if self.draft().is_some() || self.frozen.is_some() {
-            return;
-        }
-        let mut awaited = self.awaited_places(&shown);
-        self.sketch = None;
-        let Some(any) = shown.first().filter(|_| !awaited.is_empty()) else { return };
-        let mut faces = self.sealed_faces(any.seen.object);
-        let mut pairs: Vec<(&Face, Option<Face>)> = Vec::new();
-        for old in &shown {
-            // What was saved in another directory may have been private there, and is never shown in this one.
-            // A version that was only put back has the same bytes and the same number, wherever it is going.
-            let is_next = |face: &Face| {
-                let is_put_back = (face.ino, &face.body) == (old.ino, &old.body);
-                (is_put_back || (face.line, face.place.parent) == (old.line, old.place.parent))
-                    && shown.iter().all(|old| old.seen != face.seen)
-            };
-            let next = faces
-                .iter()
-                .position(|face| face.seen == old.seen)
-                .or_else(|| faces.iter().position(is_next));
-            pairs.push((old, next.map(|at| faces.remove(at))));
-        }
-        // A face that stays leaves the place that it was going to empty, so that one waits too.
-        while let Some(at) = pairs.iter().position(|(old, next)| {
-            awaited.contains(&old.place) || next.as_ref().is_some_and(|next| awaited.contains(&next.place))
-        }) {
-            let (old, next) = pairs.remove(at);
-            let (Face { place, arrival, claim, pinned_from, .. }, next) =
-                (old.clone(), next.unwrap_or_else(|| old.clone()));
-            // A draft's claim has its entry's timestamp from now on, or no later one could beat it.
-            let claim = if claim == DRAFT { next.saved_at } else { claim };
-            awaited.push(next.place.clone());
-            faces.push(Face { place, arrival, claim, pinned_from, ..next });
-        }
-        faces.extend(pairs.into_iter().filter_map(|(_, next)| next));
-        // An older version that has only just landed may fill the place. The wait would then end at the next call, whatever that is.
-        self.sketch = (!self.awaited_places(&faces).is_empty()).then(|| Sketch::frozen(faces));
+    /// Lets go of the faces that release 0.2 kept until a fork had landed.
+    pub fn drop_old_sketch(&mut self) {
+        self.sketch.take_if(|sketch| sketch.draft.is_none());
     }
 
     /// The bodies that the log would show and its draft has never had. An empty file is nobody's work.

@@ -1,4 +1,4 @@
-//! The rights that the log has for a file which a lock or a draft keeps as it was.
+//! The rights that the log has for a file which a lock, a draft or a held entry keeps as it was.
 //!
 //! **What is shown may wait, but a closing does not.** Kari has `wages` locked, and another site saves it and makes it 0600.
 //! This site goes on showing her version as 0644, and lets only those open it whom the later rights admit too.
@@ -32,7 +32,7 @@ impl View<'_> {
                 .iter()
                 .find(|it| it.now.as_ref().is_some_and(is_it))
                 .and_then(|it| it.shown_before()),
-            None => record.frozen.iter().flatten().find(|face| is_it(face)),
+            None => record.shown().iter().find(|face| is_it(face)),
         };
         let Some(logged) = logged else { return ahead };
         let found = self.find(object, logged.seen);

@@ -173,6 +173,6 @@ impl View<'_> {
             from_row.next().is_some() || self.holds_anything(directory)
         };
         record.is_removed_directory()
-            && record.occupied != (holds_anything() || self.revision_of(directory).is_some())
+            && record.occupied != holds_anything()
     }
 }

@@ -95,7 +95,7 @@ pub enum Table {
     StagedLog = 33,
     /// (Content, version) → a version in `Staged` that has these bytes.
     StagedBytes = 34,
-    /// The inodes that are locked, the objects that are frozen, and the backups that some may come to wait for.
+    /// What is not shown yet, and why: locks, frozen objects and held entries.
     Locked = 35,
     /// Bucket of objects → the commit chain at the last commit that touched one of them.
     Stamps = 36,

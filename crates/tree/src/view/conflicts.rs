@@ -179,11 +179,7 @@ impl View<'_> {
         let Face { place, seen, .. } = thing.leader();
         let record = self.record(seen.object);
         let mut forks = record.faces(seen.object).into_iter();
-        let is_noted = |face: &Face| {
-            let removed_by = face.removed_by.filter(|_| !self.only_awaits_revisions(face.seen.object));
-            face.is_noted() && Face { removed_by, ..face.clone() }.is_noted()
-        };
-        thing.faces.iter().any(is_noted)
+        thing.faces.iter().any(Face::is_noted)
             || record.missing().any(|it| it.absence == Some(Absence::Everywhere) && it.place == *place)
             || forks.any(|fork| fork.pinned_from.as_ref() == Some(&place.name))
             || ino != Ino::ROOT

@@ -177,8 +177,7 @@ impl Search<'_> {
             face.removed_by = None;
             face.notes.retain(|note| note.kind != NoteKind::DeleteMetContents);
         }
-        let removed_by = face.removed_by.filter(|_| !self.view.only_awaits_revisions(face.seen.object));
-        let kept = removed_by.map(|by| finding(&dir, thing, ConflictKind::DirectoryKept, by));
+        let kept = face.removed_by.map(|by| finding(&dir, thing, ConflictKind::DirectoryKept, by));
         self.found.extend(kept);
         for note in face.notes {
             let kind = ConflictKind::from(&note.kind);

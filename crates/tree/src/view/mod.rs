@@ -231,6 +231,12 @@ impl<'a> View<'a> {
         (object, tentative)
     }
 
+    /// Likewise, and the object as it is shown if some of its moves or removals are [held](Self::is_held).
+    pub fn states_of(&self, id: ObjectId) -> (Option<Object>, bool, Option<Object>) {
+        let Record { object, tentative, admitted, .. } = self.record(id);
+        (object, tentative, admitted.map(|it| it.object))
+    }
+
     /// [`Self::object_and_status`] of every object from `first` on, in order.
     pub fn objects_from(
         rows: &dyn Rows,

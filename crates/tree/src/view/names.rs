@@ -9,9 +9,10 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
-use hawser_model::{Attrs, Content, Name, ObjectId};
+use hawser_model::{Attrs, Content, Name, ObjectId, Origin, VersionId};
 
 use super::View;
+use crate::local::layers::may_be_part_of_layer;
 use crate::shown::conflict_name::{self, Label, Original};
 use crate::shown::face::Face;
 use crate::shown::index::{Tenant, name_key};
@@ -204,7 +205,11 @@ impl View<'_> {
         let label = Label {
             site: &site,
             time: from.time(),
-            line: face.line,
+            // Programs find the parts of a layer by their common stem.
+            line: match face.apart && may_be_part_of_layer(&face.place.name) {
+                true => VersionId { origin: Origin { site: from.site, nonce: 0 }, serial: 0 },
+                false => face.line,
+            },
             avoids_spaces,
             tag_format: self.genesis().tag_format,
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hawser_model::{Content, Lamport, Name, NodeId, ObjectId, Place, Seen, SiteId};
-use hawser_rules::Position;
+use hawser_rules::{Position, Version};
 
 use super::View;
 use crate::local::Draft;
@@ -37,7 +37,7 @@ pub struct Want {
 /// Why a site needs some content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
-    /// It is shown, or part of a draft.
+    /// It is shown, is about to be, or is part of a draft.
     Shown,
     /// It is being fetched.
     Wanted,
@@ -78,7 +78,8 @@ impl View<'_> {
         self.scan_after(Table::Incoming, after).flat_map(|(id, _)| self.wants_of(id))
     }
 
-    /// The versions of one object that are incoming: the newest of each fork, and the newest that the primary holds.
+    /// The versions of one object that are incoming: those that held entries have pinned, the newest that the primary holds,
+    /// and the newest of each fork.
     pub fn wants_of(&self, id: ObjectId) -> Vec<Want> {
         self.wants_in(id, &self.record(id))
     }
@@ -97,16 +98,20 @@ impl View<'_> {
                 place: branch.place.clone(),
             })
         });
-        // What the primary has stored is wanted even under a newer version, which may stay out of reach for weeks.
-        let stored = record.owed_fallbacks().filter_map(|version| {
+        let older = |version, is_fallback| {
             let (seen, object) = (Seen { object: id, version }, record.object.as_ref()?);
-            let found = self.find(object, seen)?;
-            let (content, place) =
-                (found.version.body.bytes_apart()?, object.branches[found.branch].place.clone());
-            let (user, lamport) = (found.version.by.uid, found.version.lamport);
-            Some(Want { seen, content, base, author: self.primary(), user, lamport, stored: true, place })
-        });
-        stored.chain(wants).collect()
+            let found = self.find(object, seen).filter(|found| !record.has_admitted(found.position()))?;
+            let place = object.branches[found.branch].place.clone();
+            let Version { body, by, lamport, stored, .. } = found.version;
+            let author = if is_fallback { self.primary() } else { by.site };
+            let (content, stored) = (body.bytes_apart()?, stored || is_fallback);
+            Some(Want { seen, content, base, author, user: by.uid, lamport, stored, place })
+        };
+        // What the primary has stored is wanted even under a newer version, which may stay out of reach for weeks.
+        let stored = record.owed_fallbacks().filter_map(|version| older(version, true));
+        let is_wanted = |version| record.owed_fallbacks().chain(record.incoming().map(|it| it.head.id)).any(|it| it == version);
+        let pinned = record.lacking_pins().filter(|it| !is_wanted(*it)).filter_map(|version| older(version, false));
+        pinned.chain(stored).chain(wants).collect()
     }
 
     /// The bytes that this site has, or last had, under a name. A file that was moved there probably resembles them.
@@ -117,13 +122,6 @@ impl View<'_> {
         }
         let deleted = self.remains(place.parent, Some(&place.name)).take(MOST_DELETED);
         self.record(deleted.max_by_key(|it| it.order())?.seen.object).last_bytes()
-    }
-
-    /// Whether an object is shown as it was, and not as the log has it, until a fork of it lands.
-    pub fn is_held_back(&self, id: ObjectId) -> bool {
-        let record = self.decoded(id);
-        record.sketch.is_some()
-            && (record.draft().is_none() || !record.awaited_places(record.shown()).is_empty())
     }
 
     /// The versions of an object that are shown and have been logged, each with the place that it is shown for.
@@ -143,13 +141,14 @@ impl View<'_> {
         self.record(id).faces(id).into_iter().filter_map(|face| self.path(face.ino)).collect()
     }
 
-    /// Whether a newer version of a shown file is on its way, or another site's change waits for a lock.
+    /// Whether a newer version of a shown file is on its way, or another site's change waits for a lock or for other bytes.
     pub fn is_incoming(&self, ino: Ino) -> bool {
         let faces = self.thing(ino).map(|thing| thing.faces).unwrap_or_default();
         faces.iter().map(|face| face.seen.object).any(|id| {
             let record = self.record(id);
             record.incoming().next().is_some()
                 || record.frozen.is_some()
+                || record.is_held_back()
                 || self.is_locked(ino) && record.is_masking(id)
         })
     }
@@ -169,7 +168,7 @@ impl View<'_> {
         found.is_some_and(|found| record.has_reached(found.position()))
     }
 
-    /// Whether a version, or one made from it, has landed or been deleted. Only such a one is forgotten.
+    /// Whether a version, or one made from it, has landed or been deleted. It may not be [shown](Self::has_shown) yet.
     pub fn is_readable(&self, seen: Seen) -> bool {
         let record = self.record(seen.object);
         let Some(object) = &record.object else { return true };
@@ -248,7 +247,9 @@ impl View<'_> {
         }
         needs.extend(record.frozen.iter().flatten().map(|face| (face.body.clone(), Need::Shown)));
         needs.extend(record.unseen.iter().map(|unseen| (unseen.face.body.clone(), Need::Unseen)));
-        if let Some(object) = &record.object {
+        if let Some(object) = record.admitted_object() {
+            let pinned = record.lacking_pins().filter_map(|version| self.find(object, Seen { object: id, version }));
+            needs.extend(pinned.map(|found| (found.version.body, Need::Wanted)));
             needs.extend(record.landed_versions().map(|(here, _)| {
                 let need = if object.is_dismissed(here.position()) { Need::Revivable } else { Need::Shown };
                 (here.version.body, need)
@@ -312,7 +313,7 @@ impl View<'_> {
             };
             for object in draft.objects {
                 let record = self.record(object);
-                info.masking |= record.is_masking(object) || self.has_waiting_companion(object);
+                info.masking |= record.is_masking(object);
                 let size = |face: &Face| face.body.bytes_apart().map_or(0, |content| content.size);
                 for slot in record.sketch.iter().flat_map(|sketch| &sketch.slots) {
                     let earlier =

@@ -1,0 +1,64 @@
+//! Shapefiles, whose parts make one layer: row 7 of `wrecks.dbf` describes shape 7 of `wrecks.shp`.
+//!
+//! **An entry that saves one part saves them all.** Each of those versions claims its name, and merges with no other entry's.
+//! So if two sites change a layer, every part forks, one site's parts keep all the names, and the other's are a whole copy.
+
+use hawser_model::{Name, Place};
+use hawser_rules::split_extension;
+
+use super::edit::Edit;
+use crate::shown::face::DRAFT;
+
+/// The shapes come first. Then their index, their rows, their projection and encoding, and indexes that would mislead beside other shapes.
+const PARTS: [&[u8]; 8] = [b".shp", b".shx", b".dbf", b".prj", b".cpg", b".qix", b".sbn", b".sbx"];
+
+/// Whether a file of this name may be a part of a layer.
+pub(crate) fn may_be_part_of_layer(name: &Name) -> bool {
+    PARTS.iter().any(|part| part.eq_ignore_ascii_case(split_extension(name.as_bytes()).1))
+}
+
+/// Where all the parts would be of the layer that a file at `place` may be one of. Their extensions have the case of its own.
+pub(super) fn parts_of_layer(place: &Place) -> Option<Vec<Place>> {
+    let (stem, extension) = may_be_part_of_layer(&place.name).then(|| split_extension(place.name.as_bytes()))?;
+    let is_upper = extension.iter().any(u8::is_ascii_uppercase);
+    let spell = |part: &[u8]| if is_upper { part.to_ascii_uppercase() } else { part.to_vec() };
+    let beside = |part| Some(Place { name: Name::new([stem, &spell(part)].concat()).ok()?, ..*place });
+    PARTS.into_iter().map(beside).collect()
+}
+
+impl Edit<'_, '_> {
+    /// Saves all parts of each layer of which the edit's draft saves one. Returns whether there is any.
+    pub fn save_whole_layers(&mut self) -> bool {
+        let slots = self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|it| &it.slots);
+        let saved = slots.filter_map(|slot| {
+            let now = slot.public().filter(|now| now.saved_at == DRAFT && slot.is_ripe() && !now.is_directory())?;
+            parts_of_layer(&now.place)
+        });
+        let mut layers = Vec::from_iter(saved.filter(|parts| self.tree.view().file_at(&parts[0]).is_some()));
+        layers.sort_by_key(|parts| (parts[0].parent, parts[0].name.clone()));
+        layers.dedup();
+        layers.iter().flatten().for_each(|part| self.save_with_layer(part));
+        !layers.is_empty()
+    }
+
+    fn save_with_layer(&mut self, place: &Place) {
+        let view = self.tree.view();
+        let Some((dir, part)) = view.directory_of(place.parent).zip(view.file_at(place)) else { return };
+        // One that is in the middle of a save of its own will save the layer again.
+        let is_open = |id| self.records.iter().any(|(open, _)| *open == id);
+        if part.faces.iter().any(|face| !is_open(face.seen.object) && view.decoded(face.seen.object).draft().is_some()) {
+            return;
+        }
+        let slots = if part.holds_place { self.slots_of(&part) } else { self.slots_to_save(&dir, &part) };
+        let inode = self.inode(&slots);
+        if inode.hold.is_none() && slots.iter().any(|slot| self.face(*slot).saved_at != DRAFT) {
+            self.put(&dir, &slots, &inode);
+        }
+        for slot in slots {
+            let face = self.face(slot);
+            if face.saved_at == DRAFT {
+                (face.claim, face.apart) = (DRAFT, true);
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Which files mean something only together, and logging their changes in the order in which they were made.
+//!
+//! | A unit | Is |
+//! |---|---|
+//! | A git directory | A folder whose name ends in `.git`, or that has `HEAD`, `objects` and `refs` |
+//! | A marked folder | One that has [`UNIT_XATTR`] |
+//! | A database | `NAME`, with its [companions](Companion), while one of those is in the log |
+//! | A shapefile | `NAME.shp`, with its other [parts](super::layers) |
+//!
+//! The last two are *families*. Only the author decides, and a wrong unit costs nothing but delay.
+//!
+//! Drafts fall due out of order: a new file lingers for a quarter of a second, and a delete for two. In a unit none falls due
+//! before an earlier one, and one that cannot wait takes the earlier ones along.
+
+use std::collections::BTreeSet;
+
+use hawser_model::{Level, Name, ObjectId, Place, UNIT_XATTR, Unit, codec};
+
+use super::Journal;
+use super::draft::{Cause, Draft, REFILL_MS};
+use super::edit::Edit;
+use super::layers::parts_of_layer;
+use crate::storage::{Key, Table, decode_row, load};
+use crate::{Ascent, Companion, DraftId, Tree, View, is_lock_name};
+
+/// These begin the rows of `Table::Meta` that list a unit's drafts by their last changes, say where that list begins, and when the last is due.
+const DRAFTS_ROW: &[u8] = b"unit's drafts";
+const FLOOR_ROW: &[u8] = b"unit's floor";
+const DUE_ROW: &[u8] = b"unit is due";
+
+/// Units share so many of the last, which can only make a draft wait.
+const DUE_SLOTS: u64 = 4096;
+
+/// How long a change to a family waits for the rest of the same save, with which it is then one entry.
+const FAMILY_LINGER_MS: u64 = 1_000;
+
+/// The units of some places.
+#[derive(Default)]
+pub(super) struct Units {
+    pub all: BTreeSet<Unit>,
+    /// The places of all members of the families among them.
+    pub relatives: Vec<Place>,
+    /// The directories that have been looked at, with all above them.
+    climbed: BTreeSet<ObjectId>,
+}
+
+impl Units {
+    pub fn add(&mut self, view: &View, place: &Place) {
+        // It tells of the present, and is no part of anybody's work.
+        if is_lock_name(&place.name) {
+            return;
+        }
+        let (mut above, mut ascent) = (place.parent, Ascent::default());
+        while self.climbed.insert(above) {
+            let record = view.decoded(ascent.pass(above));
+            let Some(folder) = record.object.as_ref().map(|object| object.trunk()) else { break };
+            if folder.attrs.xattrs.contains_key(UNIT_XATTR) || view.is_git_directory(above, &folder.place.name) {
+                self.all.insert(Unit(codec::short_hash(&above)));
+            }
+            above = folder.place.parent;
+        }
+        if let Some(members) = view.family_at(place)
+            && self.all.insert(Unit(codec::short_hash(&(place.parent, view.key(&members[0].name)))))
+        {
+            self.relatives.extend(members);
+        }
+    }
+}
+
+impl View<'_> {
+    /// The drafts that are to reach the log before `draft`, oldest first.
+    pub(super) fn drafts_before(&self, draft: &Draft) -> Vec<DraftId> {
+        let mut earlier = BTreeSet::new();
+        for unit in &draft.units {
+            let (prefix, end) = (listing(*unit), listing(*unit).number(draft.changed.count));
+            // Otherwise the scan would step over all that have ever been sealed.
+            let from = prefix.clone().number(load(self.rows, Table::Meta, floor_key(*unit)).unwrap_or(0));
+            let rows = self.rows.scan(Table::Meta, prefix.as_ref(), from.as_ref());
+            for (key, row) in rows.take_while(|(key, _)| key[..] < *end.as_ref()) {
+                earlier.insert((Key::split_number(&key[prefix.as_ref().len()..]).0, decode_row(Table::Meta, &row)));
+            }
+        }
+        earlier.into_iter().map(|(_, id)| DraftId(id)).collect()
+    }
+
+    fn is_git_directory(&self, id: ObjectId, name: &Name) -> bool {
+        let has = |name: &str| !self.tenants(&[id], &self.header.names.key(name.as_bytes())).is_empty();
+        name.as_bytes().ends_with(b".git") || ["HEAD", "objects", "refs"].into_iter().all(has)
+    }
+
+    /// The places of the family that a file at `place` is in, beginning with its head's.
+    fn family_at(&self, place: &Place) -> Option<Vec<Place>> {
+        // The log of a database that is in use stays at this site.
+        let is_there = |member: &Place| {
+            let mut tenants = self.tenants_at(member).into_iter();
+            member == place
+                || tenants.any(|it| self.writing(it.ino).is_none() || self.object(it.object).is_some())
+                || self.header.totals.timed_drafts > 0 && self.awaits_refill(member)
+        };
+        if let Some(parts) = parts_of_layer(place) {
+            return is_there(&parts[0]).then_some(parts);
+        }
+        let database = Companion::of(&place.name).map_or(place.clone(), |(_, name)| Place { name, ..*place });
+        let companions = Vec::from_iter(Companion::ALL.into_iter().filter_map(|it| it.place_beside(&database)));
+        companions.iter().any(is_there).then(|| [vec![database], companions].concat())
+    }
+}
+
+impl Edit<'_, '_> {
+    /// The units that the edit's draft changes.
+    pub fn units(&self) -> Units {
+        let (view, mut units) = (self.tree.view(), Units::default());
+        let slots = self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|it| &it.slots);
+        for slot in slots.filter(|slot| slot.is_ripe() && view.level() >= Level::ARRIVALS) {
+            if slot.now.as_ref().is_none_or(|now| !now.is_directory()) {
+                slot.shown_before().into_iter().chain(&slot.now).for_each(|face| units.add(&view, &face.place));
+            }
+        }
+        units
+    }
+
+    /// When a draft in `units` is due, that has waited since `started_ms` and would otherwise be at `due_ms`.
+    pub fn due_in_turn(&mut self, units: &Units, started_ms: u64, due_ms: u64) -> u64 {
+        let keys = Vec::from_iter(units.all.iter().map(|it| Key::new().bytes(DUE_ROW).number(it.0 % DUE_SLOTS)));
+        let others = keys.iter().filter_map(|key| load::<u64>(self.tree.rows(), Table::Meta, key));
+        let linger = (!units.relatives.is_empty()).then_some(started_ms + FAMILY_LINGER_MS);
+        // A file that never stops changing must not wait for ever behind the others.
+        let turn_ms = others.chain(linger).max().unwrap_or(0).min(started_ms + 2 * REFILL_MS);
+        let due_ms = due_ms.max(turn_ms);
+        keys.iter().for_each(|key| self.tree.txn.put(Table::Meta, key, &due_ms));
+        due_ms
+    }
+}
+
+impl Tree<'_> {
+    /// Call it before a draft is sealed. Returns the draft that it has become.
+    pub(super) fn keep_units_in_order(&mut self, id: DraftId, journal: &mut dyn Journal) -> DraftId {
+        if self.view().draft(id).is_none_or(|draft| draft.units.is_empty() || draft.is_in_doubt) {
+            return id;
+        }
+        let id = self.gather_families(id);
+        let draft = self.view().draft(id).expect("it has just been shown");
+        for earlier in self.view().drafts_before(&draft) {
+            self.seal_after_waiting(earlier, journal);
+        }
+        draft.units.iter().for_each(|unit| self.txn.put(Table::Meta, floor_key(*unit), &draft.changed.count));
+        id
+    }
+
+    /// Has the finished changes to the other members of its families join a draft.
+    fn gather_families(&mut self, id: DraftId) -> DraftId {
+        let mut edit = Edit::of_draft(self, id).expect("it has just been read");
+        let (relatives, view) = (edit.units().relatives, edit.tree.view());
+        let tenants = relatives.iter().flat_map(|place| view.tenants_at(place));
+        let is_finished = |id: &ObjectId| view.decoded(*id).draft().is_some_and(|it| view.is_finished(it));
+        let (finished, count) = (Vec::from_iter(tenants.map(|it| it.object).filter(is_finished)), edit.records.len());
+        finished.into_iter().for_each(|object| _ = edit.open(object));
+        if edit.save_whole_layers() || edit.records.len() > count { edit.show(Cause::Sealing).0 } else { id }
+    }
+}
+
+impl Draft {
+    /// The rows that list it among its units' drafts.
+    pub(super) fn listings_in_units(&self, id: DraftId) -> impl Iterator<Item = (Key, u64)> {
+        let units = self.units.iter().filter(|_| self.timer.is_some() && !self.is_in_doubt);
+        units.map(move |unit| (listing(*unit).number(self.changed.count).number(id.0), id.0))
+    }
+}
+
+/// The row that has a change before which none of a unit's drafts is left.
+fn floor_key(unit: Unit) -> Key {
+    Key::new().bytes(FLOOR_ROW).number(unit.0)
+}
+
+fn listing(unit: Unit) -> Key {
+    Key::new().bytes(DRAFTS_ROW).number(unit.0)
+}

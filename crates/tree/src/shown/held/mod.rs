@@ -1,0 +1,300 @@
+//! Other sites' entries that are in the log, and are not shown until the bytes which go with them are here.
+//!
+//! **An entry waits only for bytes that its own author had, or for what has replaced them.** So a vessel that sails
+//! with its bytes hides nobody else's work. An entry is *held* until it is *admitted*, which is for good.
+//!
+//! | An entry | Is admitted |
+//! |---|---|
+//! | Any | With or after its origin's earlier entries on the same files, names and [units](hawser_model::Unit), and those that it [names](After::entries) |
+//! | One that moves or removes something, is in a unit, or [names versions](After::versions) | Also, once each version that it makes, moves or names is *there*, unless it removes that itself |
+//!
+//! A version is there if it has landed, or a later one has whose entry is admitted too. It is also there if the entry
+//! that deleted it is admitted too, or if it is missing or forgotten. Entries that need each other are admitted together.
+//!
+//! Of a held entry a site shows no version, no move of a file, and no removal. All else applies at once: rights, and what
+//! makes or moves a directory. The log and the objects go on as ever, so commits and fetching know nothing of this.
+//!
+//! For example, `git gc` saves a pack and then deletes the loose objects. All those entries are in one unit, so the
+//! deletes follow the pack's entry, which needs its bytes. A plain save is never held: it shows when it has landed.
+//!
+//! Each held entry [watches](watch) what is in its way, and is looked at only when that changes.
+
+mod cut;
+mod lanes;
+mod report;
+mod search;
+mod watch;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use hawser_model::{Action, After, Entry, EntryRef, Lamport, Level, ObjectId, Op, Place, Seen, SiteId};
+use serde::{Deserialize, Serialize};
+
+use crate::storage::{Key, Table, decode_row, load};
+use crate::{Tree, View};
+pub use report::Held;
+use watch::{Blocker, Due};
+
+/// This begins the rows of `Table::Locked` that have the held entries.
+const ENTRY_ROW: &[u8] = b"H";
+
+/// So many held entries are looked at in one command, besides those that it has brought. Ticks go on with the rest.
+const LOOKS_PER_COMMAND: usize = 256;
+
+/// What an operation does that a site may have to put off.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Step {
+    Creates(Seen, Place),
+    /// The version seen, and the new one.
+    Saves(Seen, Seen),
+    Moves(Seen, Place, Place),
+    Removes(Seen, Option<Place>),
+}
+
+/// The row of a held entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct HeldEntry {
+    at: EntryRef,
+    steps: Vec<Step>,
+    after: After,
+    /// Those that it follows and that were held when it was last looked at, oldest first.
+    follows: Vec<EntryRef>,
+    /// What it watches.
+    blockers: Vec<Blocker>,
+    /// The superseded versions that are [fetched for its sake](cut).
+    pins: Vec<Seen>,
+}
+
+/// What a command has done that may let entries through.
+#[derive(Default)]
+pub(crate) struct Stirred {
+    arrived: Vec<EntryRef>,
+    /// Objects with a version that may have come to be there.
+    pub objects: BTreeSet<ObjectId>,
+    /// Held entries of which some bytes have landed.
+    pub stocked: BTreeSet<EntryRef>,
+    /// Objects that an entry moves or removes which has been admitted.
+    let_through: BTreeSet<ObjectId>,
+}
+
+impl Stirred {
+    pub fn absorb(&mut self, part: Self) {
+        self.objects.extend(part.objects);
+        self.stocked.extend(part.stocked);
+    }
+}
+
+impl Step {
+    pub fn of(Op { seen, action }: &Op) -> Option<Self> {
+        Some(match action {
+            Action::Create { place, .. } => Self::Creates(*seen, place.clone()),
+            Action::Write { version, .. } => Self::Saves(*seen, Seen { version: *version, ..*seen }),
+            Action::Move { from, to, .. } => Self::Moves(*seen, from.clone(), to.clone()),
+            Action::Delete { from } => Self::Removes(*seen, Some(from.clone())),
+            Action::Absorb => Self::Removes(*seen, None),
+            _ => return None,
+        })
+    }
+
+    pub fn seen(&self) -> Seen {
+        let (Self::Creates(seen, _) | Self::Saves(seen, _) | Self::Moves(seen, ..) | Self::Removes(seen, _)) =
+            self;
+        *seen
+    }
+
+    pub fn made(&self) -> Option<Seen> {
+        match self {
+            Self::Creates(made, _) | Self::Saves(_, made) => Some(*made),
+            Self::Moves(..) | Self::Removes(..) => None,
+        }
+    }
+
+    /// The place that it takes something from.
+    pub fn left(&self) -> Option<&Place> {
+        match self {
+            Self::Moves(_, from, _) | Self::Removes(_, Some(from)) => Some(from),
+            _ => None,
+        }
+    }
+
+    /// That, and the one that it brings something to.
+    pub fn places(&self) -> impl Iterator<Item = &Place> {
+        let taken = match self {
+            Self::Creates(_, place) | Self::Moves(_, _, place) => Some(place),
+            _ => None,
+        };
+        self.left().into_iter().chain(taken)
+    }
+}
+
+impl HeldEntry {
+    /// The versions that must be there.
+    fn needs(&self) -> BTreeSet<Seen> {
+        let is_plain = self.after.units.is_empty()
+            && self.after.versions.is_empty()
+            && self.steps.iter().all(|step| step.made().is_some());
+        if is_plain {
+            return BTreeSet::new();
+        }
+        let (removals, others): (Vec<_>, Vec<_>) =
+            self.steps.iter().partition(|step| matches!(step, Step::Removes(..)));
+        let own = others.into_iter().map(|step| step.made().unwrap_or(step.seen()));
+        let mut needs = BTreeSet::from_iter(own.chain(self.after.versions.iter().copied()));
+        removals.into_iter().for_each(|step| _ = needs.remove(&step.seen()));
+        needs
+    }
+}
+
+impl View<'_> {
+    /// Whether an entry is in the log, and has yet to be admitted.
+    pub fn is_held(&self, entry: EntryRef) -> bool {
+        self.header.totals.held_entries > 0 && self.rows.get(Table::Locked, key(entry).as_ref()).is_some()
+    }
+
+    /// The oldest entry of a site that is held, of those from `since` on.
+    pub fn first_held(&self, site: SiteId, since: Lamport) -> Option<EntryRef> {
+        self.held_of(site, since).next().map(|held| held.at)
+    }
+
+    /// Whether a version, or one made from it, is shown or has been seen to be deleted. Only such a one is forgotten.
+    pub fn has_shown(&self, seen: Seen) -> bool {
+        let record = self.decoded(seen.object);
+        let Some(object) = record.admitted_object() else { return true };
+        let position = self.find(object, seen).map(|found| found.position());
+        position.is_none_or(|position| record.has_admitted(position) || object.is_dismissed(position))
+    }
+
+    fn held_entry(&self, at: EntryRef) -> Option<HeldEntry> {
+        load(self.rows, Table::Locked, key(at))
+    }
+
+    fn held_of(&self, site: SiteId, since: Lamport) -> impl Iterator<Item = HeldEntry> {
+        let (prefix, is_any) = (site_prefix(site), self.header.totals.held_entries > 0);
+        let from = prefix.clone().number(since.0);
+        let rows = is_any.then(|| self.rows.scan(Table::Locked, prefix.as_ref(), from.as_ref()));
+        rows.into_iter().flatten().map(|(_, row)| decode_row(Table::Locked, &row))
+    }
+
+    /// For a delete, which remembers only the site of its entry.
+    pub(crate) fn held_at(&self, site: SiteId, lamport: Lamport) -> Option<EntryRef> {
+        let prefix = site_prefix(site).number(lamport.0);
+        let (_, row) = self.rows.scan(Table::Locked, prefix.as_ref(), prefix.as_ref()).next()?;
+        Some(decode_row::<HeldEntry>(Table::Locked, &row).at)
+    }
+
+    fn is_plainly_there(&self, seen: Seen) -> bool {
+        let record = self.decoded(seen.object);
+        let found = record.object.as_ref().and_then(|object| self.find(object, seen));
+        found.is_some_and(|found| record.has_admitted(found.position()))
+    }
+}
+
+impl Tree<'_> {
+    /// Call it for each entry of another origin, before that is applied. [`Self::admit`] must follow.
+    pub fn hold_if_early(&mut self, entry: &Entry) {
+        let (at, steps) = (EntryRef::from(entry), Vec::from_iter(entry.ops.iter().filter_map(Step::of)));
+        let after = entry.after().cloned().unwrap_or_default();
+        let (follows, blockers, pins) = Default::default();
+        let mut held = HeldEntry { at, steps, after, follows, blockers, pins };
+        let (view, needs) = (self.view(), held.needs());
+        let is_plain = needs.is_empty() && entry.after().is_none() && self.header.totals.held_entries == 0;
+        if is_plain || held.steps.is_empty() || view.level() < Level::ARRIVALS {
+            return;
+        }
+        held.follows = view.predecessors(&held);
+        let is_new = |seen: &Seen| held.steps.iter().any(|step| step.made() == Some(*seen));
+        if held.follows.is_empty() && needs.iter().all(|seen| !is_new(seen) && view.is_plainly_there(*seen)) {
+            return self.note_witnessed(&held);
+        }
+        self.join_lanes(&held);
+        self.put_held(&held);
+        self.header.totals.held_entries += 1;
+        self.touched.stirred.arrived.push(at);
+    }
+
+    /// Admits what the command has let through, and if it `may_catch_up`, some of what earlier ones had no time for.
+    /// Returns the objects whose moves and removals must now be worked out again.
+    pub fn admit(&mut self, may_catch_up: bool) -> BTreeSet<ObjectId> {
+        let Stirred { arrived, objects, stocked, .. } = std::mem::take(&mut self.touched.stirred);
+        let watched = self.view().map(&Vec::from_iter(objects), |view, id| view.watchers_of(Blocker::Object(*id)));
+        let mut due = VecDeque::from_iter(arrived.iter().copied().map(Due::Entry));
+        due.extend(watched.into_iter().flatten());
+        let mut looks = LOOKS_PER_COMMAND + 2 * due.len();
+        while looks > 0
+            && let Some(next) = due.pop_front().or_else(|| may_catch_up.then(|| self.take_overdue())?)
+        {
+            let entries = self.entries_of(next, looks, &mut due);
+            looks = looks.saturating_sub(entries.len().max(1));
+            entries.into_iter().for_each(|entry| self.look_at(entry, &mut due));
+        }
+        self.put_off(due);
+        self.keep_cuts(&arrived, &stocked);
+        // Admitting stirs objects too, but whoever could gain by that has been woken, or waits for something else as well.
+        std::mem::take(&mut self.touched.stirred).let_through
+    }
+
+    /// Admits up to `limit` entries, whatever they wait for. A state that is being adopted has no entries to keep in order with.
+    /// [`Self::admit`] must follow, with the objects that this returns.
+    pub fn admit_regardless(&mut self, limit: usize) -> BTreeSet<ObjectId> {
+        let rows = self.rows().scan(Table::Locked, ENTRY_ROW, ENTRY_ROW).take(limit);
+        let entries = Vec::from_iter(rows.map(|(_, row)| decode_row(Table::Locked, &row)));
+        entries.into_iter().for_each(|held| self.let_through(held, &mut VecDeque::new()));
+        std::mem::take(&mut self.touched.stirred.let_through)
+    }
+
+    fn look_at(&mut self, at: EntryRef, due: &mut VecDeque<Due>) {
+        let view = self.view();
+        let Some(mut held) = view.held_entry(at) else { return };
+        while held.follows.pop_if(|earlier| !view.is_held(*earlier)).is_some() {}
+        // Should the two need each other, the earlier one finds that out.
+        let blockers = match held.follows.last() {
+            Some(earlier) => vec![Blocker::Entry(*earlier)],
+            None => match view.search(at) {
+                Ok(group) => return group.into_iter().for_each(|held| self.let_through(held, due)),
+                Err(want) => {
+                    want.stranded.into_iter().for_each(|seen| self.pin(seen, &mut held));
+                    want.objects.into_iter().map(Blocker::Object).collect()
+                }
+            },
+        };
+        self.watch(&mut held, blockers);
+        self.put_held(&held);
+    }
+
+    fn let_through(&mut self, mut held: HeldEntry, due: &mut VecDeque<Due>) {
+        self.txn.retract(Table::Locked, key(held.at).as_ref());
+        self.watch(&mut held, Vec::new());
+        self.leave_lanes(&held);
+        self.note_witnessed(&held);
+        self.unpin(&held);
+        due.extend(self.view().watchers_of(Blocker::Entry(held.at)));
+        for step in &held.steps {
+            match step.made() {
+                Some(made) => self.show_landed(made),
+                None => _ = self.touched.stirred.let_through.insert(step.seen().object),
+            }
+        }
+        self.header.totals.held_entries -= 1;
+    }
+
+    fn show_landed(&mut self, made: Seen) {
+        let old = self.view().decoded(made.object);
+        if old.landed.iter().any(|it| it.version == made.version && it.is_held) {
+            let mut record = super::record::Record::clone(&old);
+            record.admit(made.version);
+            self.exchange(made.object, &old, record);
+        }
+    }
+
+    fn put_held(&mut self, held: &HeldEntry) {
+        self.txn.put(Table::Locked, key(held.at), held);
+    }
+}
+
+fn site_prefix(site: SiteId) -> Key {
+    Key::new().bytes(ENTRY_ROW).bytes(&site.0.to_be_bytes())
+}
+
+fn key(EntryRef { lamport, origin }: EntryRef) -> Key {
+    site_prefix(origin.site).number(lamport.0).bytes(&origin.nonce.to_be_bytes())
+}
