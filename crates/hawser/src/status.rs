@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
+use hawser_model::Level;
 use hawser_node::{
     Alarm, AlarmKind, Beneath, PathReport, PeerReport, Request, Response, SiteReport, State, Unfinished,
 };
@@ -162,6 +163,10 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
             size(rate)
         )?,
     }
+    if report.held_changes > 0 {
+        let changes = count(report.held_changes, "change");
+        writeln!(out, "Not shown  {changes}, until {} here", awaited(&report.waits_for))?;
+    }
     match report.outgoing_bytes {
         0 => writeln!(out, "Outgoing   nothing")?,
         bytes => writeln!(out, "Outgoing   {} not yet at {primary}", size(bytes))?,
@@ -200,6 +205,9 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
         let next =
             report.next_level.map(|next| format!("; every site knows {next}, so see `hawser raise-level`"));
         writeln!(out, "Release    {release}, at level {level}{}", next.unwrap_or_default())?;
+        if level < Level::ARRIVALS.0 {
+            writeln!(out, "           below {}, moves and deletes show ahead of the bytes that go with them", Level::ARRIVALS)?;
+        }
     }
 
     let names =
@@ -262,13 +270,23 @@ fn peer(report: &PeerReport, is_link_unknown: bool) -> String {
     parts.join("; ")
 }
 
+/// The subject and verb of a clause about the bytes of `files`.
+fn awaited(files: &[String]) -> String {
+    match files {
+        [] => "the files that go with that are".to_owned(),
+        _ => format!("the bytes of {} are", plain(&files.join(", "))),
+    }
+}
+
 fn path(out: &mut dyn Write, report: &PathReport) -> io::Result<()> {
+    let held = |out: &mut dyn Write| match &report.waits_for[..] {
+        [] => Ok(()),
+        files => writeln!(out, "  another site's change is not shown until {} here", awaited(files)),
+    };
     if !report.shown {
         let path = plain(&report.path);
-        return writeln!(
-            out,
-            "{path}: incoming (new, and on its way from another site; `hawser fetch` hurries it)"
-        );
+        writeln!(out, "{path}: incoming (new, and on its way from another site; `hawser fetch` hurries it)")?;
+        return held(out);
     }
     let state = match report.state {
         State::Committed if report.all_committed == Some(false) => match &report.beneath {
@@ -302,6 +320,7 @@ fn path(out: &mut dyn Write, report: &PathReport) -> io::Result<()> {
     if report.incoming {
         writeln!(out, "  a newer version is on its way from another site")?;
     }
+    held(out)?;
     if report.unfinished {
         writeln!(out, "  it is unfinished: the program that writes it has not closed it")?;
     }

@@ -123,7 +123,7 @@ impl Entry {
     }
 
     /// The operations that are for objects, each with its position.
-    pub fn changes(&self) -> impl Iterator<Item = (usize, &Op)> {
+    pub fn changes(&self) -> impl DoubleEndedIterator<Item = (usize, &Op)> {
         self.ops.iter().enumerate().filter(|(_, op)| !matches!(op.action, Action::After(_)))
     }
 

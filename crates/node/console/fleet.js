@@ -16,6 +16,8 @@ export async function fleet({ site }) {
     : !isLevel ? span(Math.max(...times))
     : isInTouch ? "Nothing to do" : "None known";
   const obstacles = site.obstacles.map((text) => el("p", {}, text[0].toUpperCase(), text.slice(1)));
+  const awaited = site.waits_for?.length ? `the bytes of ${site.waits_for.join(", ")}` : "the files that go with them";
+  if (site.held_changes) obstacles.push(el("p", {}, `Changes that are not shown until ${awaited} are here: ${count(site.held_changes)}`));
   const alarms = site.alarms.map(({ message, paths }) =>
     el("p", {}, badge("bad", "alarm"), " ", message, paths.slice(0, 20).map((path) => [el("br", {}), faint(path)])));
   return [

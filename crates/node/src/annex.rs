@@ -82,9 +82,18 @@ impl Node {
             let elsewhere =
                 elsewhere.map(|it| format!("{}: {} at {}, since {}", it.path, it.user, it.site, it.since));
             lines.extend(section("Open for editing at other sites", elsewhere));
+            lines.extend(arrivals(caller, &view));
             lines.iter().map(|line| line.replace(char::is_control, "?") + "\r\n").collect()
         }))
     }
+}
+
+/// Only the first of a long backlog are looked at, so the count is of those that are listed.
+fn arrivals(caller: &Caller, view: &View) -> impl Iterator<Item = String> {
+    let (totals, limit) = (view.totals(), LINES_A_SECTION / 2);
+    let has_more = totals.incoming_files.max(totals.held_entries) > limit as u64;
+    let lines = crate::arrivals::lines(caller, view, limit).into_iter();
+    section("On its way here", lines).chain(has_more.then(|| "  and perhaps more".to_owned()))
 }
 
 /// The log does not say yet whose a draft is.

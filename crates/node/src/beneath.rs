@@ -13,7 +13,7 @@ use crate::access::Caller;
 use crate::serve::Node;
 use crate::{Beneath, ChildReport, Unfinished};
 
-/// How long each of the two lists is read for, once its first part has been.
+/// How long each of the lists is read for, once its first part has been.
 const TIME_LIMIT: Duration = Duration::from_secs(1);
 const ALWAYS_READ: usize = 2000;
 
@@ -97,15 +97,14 @@ impl Node {
                 it.incoming_bytes = it.incoming_bytes.saturating_add(frozen.bytes);
             });
         }
-        let all_kept =
-            within_limit(view.kept_for_revisions().filter(|it| view.is_frozen(it.object)), |kept| {
-                let mut child_with =
-                    |id| view.places_of(id).into_iter().find_map(|place| climber.child_above(place));
-                // A revision that is coming beneath `dir` has been counted.
-                if kept.awaited.and_then(&mut child_with).is_none() {
-                    count(child_with(kept.object), &|it| it.incoming_files += 1);
-                }
-            });
+        let mut met = HashSet::new();
+        let all_held = within_limit(view.held().flat_map(|held| held.objects).filter(|id| met.insert(*id)), |id| {
+            // One whose own bytes are late has been counted.
+            if view.is_held_back(id) && view.wants_of(id).is_empty() {
+                let child = view.places_of(id).into_iter().find_map(|place| climber.child_above(place));
+                count(child, &|it| it.incoming_files += 1);
+            }
+        });
         let mut conflicts = self.conflicts.by_directory(caller, &view);
         let own_conflicts = conflicts.remove(&dir).unwrap_or(0);
         for (inner, conflicts) in conflicts {
@@ -118,7 +117,7 @@ impl Node {
             children.into_iter().map(|(name, unfinished)| ChildReport { name: name.to_string(), unfinished });
         Some(Beneath {
             total,
-            complete: all_tentative && all_incoming && all_kept,
+            complete: all_tentative && all_incoming && all_held,
             children: children.collect(),
         })
     }

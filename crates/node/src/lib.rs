@@ -7,6 +7,7 @@ mod access;
 mod admission;
 mod alarms;
 mod annex;
+mod arrivals;
 mod beneath;
 mod bursts;
 mod changes;

@@ -113,6 +113,12 @@ pub struct SiteReport {
     /// What counts toward that so far.
     #[serde(default, with = "Added::<4924>")]
     pub link_budget_used_bytes: Option<u64>,
+    /// Other sites' changes that are in its log, and are not shown until the bytes which go with them are here.
+    #[serde(default, with = "Added::<7310>")]
+    pub held_changes: u64,
+    /// A few of the files that those wait for, as far as the caller could list them.
+    #[serde(default, with = "Added::<7311>")]
+    pub waits_for: Vec<String>,
 }
 
 /// One node of the site.
@@ -215,6 +221,9 @@ pub struct PathReport {
     /// Whether it is committed, with all that the caller could list beneath it, if that can be told.
     #[serde(with = "Added::<3905>")]
     pub all_committed: Option<bool>,
+    /// A few of the files for whose bytes another site's change to it, or beneath it, waits.
+    #[serde(default, with = "Added::<7312>")]
+    pub waits_for: Vec<String>,
     /// The nodes of this site that may have unsaved writes to it, and have not answered. JSON has it only if there are any.
     #[serde(with = "Added::<4817>", skip_serializing_if = "Vec::is_empty")]
     pub silent_nodes: Vec<String>,

@@ -13,7 +13,7 @@ use crate::access::{Caller, PathError};
 use crate::beneath::all_committed;
 use crate::report::{NodeReport, PathReport, SiteReport, State};
 use crate::serve::Node;
-use crate::{AlarmKind, fleet, unshown};
+use crate::{AlarmKind, arrivals, fleet, unshown};
 
 /// Longer than an election. A call on the mount waits for a majority, but a report must not hang.
 const MAJORITY_LIMIT: Duration = Duration::from_secs(5);
@@ -46,6 +46,8 @@ impl Node {
             tentative_entries: log.tentative_entries() + view.drafts().len() as u64,
             incoming_bytes: frozen.iter().fold(totals.incoming_bytes, |sum, it| sum.saturating_add(it.bytes)),
             incoming_files: totals.incoming_files + frozen.len() as u64,
+            held_changes: totals.held_entries,
+            waits_for: block_in_place(|| arrivals::awaited(caller, &view, view.held().take(1).map(|it| it.entry))),
             outgoing_bytes: totals.outgoing_bytes,
             open_conflicts: block_in_place(|| self.conflicts.by_directory(caller, &view).values().sum()),
             tree_digest: totals.digest.to_string(),
@@ -123,6 +125,9 @@ impl Node {
             let (item, is_unsaved) = (view.stat(ino)?, unsaved.contains(&ino));
             let is_committed = !is_unsaved && rows.is_committed(ino)?;
             let beneath = self.beneath(caller, &rows, &unsaved, ino);
+            let held = arrivals::held_at(&view, |place| {
+                place == item.place || beneath.is_some() && view.lies_in(place.parent, item.seen.object)
+            });
             let is_complete = silent_nodes.is_empty()
                 && beneath.as_ref().map_or(!item.body.is_directory(), |it| it.complete);
             let is_settled = is_committed && !rows.log().has_tentative_attrs(ino)?;
@@ -132,6 +137,7 @@ impl Node {
                 state: if is_committed { State::Committed } else { State::Tentative },
                 shown: true,
                 incoming: view.is_incoming(ino),
+                waits_for: arrivals::awaited(caller, &view, held),
                 unsaved: is_unsaved,
                 unfinished: item.attrs.xattrs.contains_key(UNFINISHED_XATTR)
                     || view.writing(ino).is_some_and(|writing| writing.is_unasked),

@@ -47,7 +47,7 @@ impl Tally {
         "replay: a local entry between two slices",
         "replay: switched after a rehearsal",
         "shown: a file as it was, until it is unlocked",
-        "shown: a name as it was, until its fork lands",
+        "shown: a name as it was, until other bytes land",
         "shown: an older version, until bytes land",
         "seeds without concurrency",
         "transfer: a local entry between two slices",

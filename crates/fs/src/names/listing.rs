@@ -16,10 +16,11 @@ use std::sync::Arc;
 
 use hawser_model::Kind;
 use hawser_site::View;
-use hawser_tree::{At, Cursor, Ino, Item, Listed};
+use hawser_tree::{At, Cursor, Ino, Item, Listed, Reader};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use crate::callers::process::groups_of;
 use crate::error::Cause;
 use crate::{Caller, Errno, FileSystem, HandleId, Result};
 
@@ -173,9 +174,9 @@ impl FileSystem {
                 let pages = match self.acts_for_workstations(caller) {
                     true => {
                         *handle.served.lock() = Some((caller.thread, rows.clone()));
-                        hawser_site::blocking(move || list_by_hash(&rows, dir, share)).await?
+                        hawser_site::blocking(move || list_by_hash(&rows, dir, caller, share)).await?
                     }
-                    false => list(rows, dir, share)?,
+                    false => list(rows, dir, caller, share)?,
                 };
                 handle.pages.lock().insert(pages).clone()
             }
@@ -196,7 +197,7 @@ fn dots(rows: &View, dir: Ino) -> [DirItem; 2] {
     [(".", dir), ("..", parent)].map(|(name, ino)| DirItem { name: name.into(), ino, kind: Kind::Directory })
 }
 
-fn list_by_hash(rows: &View, dir: Ino, mut share: Share) -> Result<Pages> {
+fn list_by_hash(rows: &View, dir: Ino, caller: Caller, mut share: Share) -> Result<Pages> {
     let offset_after = |item: &DirItem| {
         let mut hasher = DefaultHasher::new();
         hasher.write(&item.name);
@@ -205,7 +206,7 @@ fn list_by_hash(rows: &View, dir: Ino, mut share: Share) -> Result<Pages> {
     };
     let (mut page, mut next) = (Page::counted_from(0, dots(rows, dir)), Some(None));
     while let Some(cursor) = next {
-        let (items, rest) = read_page(rows, dir, cursor.as_ref(), PAGE_NAMES)?;
+        let (items, rest) = read_page(rows, dir, caller, cursor.as_ref(), PAGE_NAMES)?;
         page.items.extend(items.into_iter().map(|item| (offset_after(&item), item)));
         next = rest.map(Some);
     }
@@ -214,8 +215,8 @@ fn list_by_hash(rows: &View, dir: Ino, mut share: Share) -> Result<Pages> {
     Ok(watch::channel(Ok((vec![Arc::new(page)], share))).1)
 }
 
-fn list(rows: View, dir: Ino, mut share: Share) -> Result<Pages> {
-    let (items, mut next) = read_page(&rows, dir, None, FIRST_PAGE_NAMES)?;
+fn list(rows: View, dir: Ino, caller: Caller, mut share: Share) -> Result<Pages> {
+    let (items, mut next) = read_page(&rows, dir, caller, None, FIRST_PAGE_NAMES)?;
     let first = Page::counted_from(0, dots(&rows, dir).into_iter().chain(items));
     let mut offset = first.end();
     share.take(&first)?;
@@ -225,7 +226,7 @@ fn list(rows: View, dir: Ino, mut share: Share) -> Result<Pages> {
             while let Some(cursor) = next.take().filter(|_| !sender.is_closed() && sender.borrow().is_ok()) {
                 let items;
                 (items, next) =
-                    read_page(&rows, dir, Some(&cursor), PAGE_NAMES).expect("the view has not changed");
+                    read_page(&rows, dir, caller, Some(&cursor), PAGE_NAMES).expect("the view has not changed");
                 let page = Page::counted_from(offset, items);
                 offset = page.end();
                 sender.send_modify(|read| {
@@ -244,10 +245,16 @@ fn list(rows: View, dir: Ino, mut share: Share) -> Result<Pages> {
 fn read_page(
     rows: &View,
     dir: Ino,
+    caller: Caller,
     after: Option<&Cursor>,
     names: usize,
 ) -> Result<(Vec<DirItem>, Option<Cursor>)> {
-    let page = rows.tree().list(dir, after, names).map_err(Cause::errno)?;
+    let view = rows.tree();
+    let mut page = view.list(dir, after, names).map_err(Cause::errno)?;
+    if view.totals().held_entries > 0 && caller.uid != 0 {
+        let groups = [groups_of(caller.thread).unwrap_or_default(), vec![caller.gid]].concat();
+        page.names.retain(|it| !view.is_unlisted_for(it.ino, Reader { uid: caller.uid, groups: &groups }));
+    }
     let items =
         page.names.into_iter().map(|Listed { name, ino, kind }| DirItem { name: name.into(), ino, kind });
     Ok((items.collect(), page.next))

@@ -21,6 +21,7 @@ const OF_SITE: &[Metric<SiteReport>] = &[
     ("incoming_bytes", "The size of the files that this site waits for", |it| Some(it.incoming_bytes)),
     ("incoming_files", "How many files this site waits for", |it| Some(it.incoming_files)),
     ("outgoing_bytes", "The size of the files that the primary does not hold yet", |it| Some(it.outgoing_bytes)),
+    ("held_changes", "How many changes of other sites wait for bytes before they are shown", |it| Some(it.held_changes)),
     ("catch_up_seconds", "How long catching up is expected to take", |it| it.catch_up_seconds),
     ("oldest_unsent_timestamp_seconds", "When the oldest change here that is not safe at the primary was made", |it| seconds(&it.oldest_unsent)),
     ("open_conflicts", "Conflicts that nobody has settled", |it| Some(it.open_conflicts)),

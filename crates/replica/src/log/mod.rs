@@ -121,6 +121,11 @@ impl<'a> Log<'a> {
         self.head.csn
     }
 
+    /// The greatest timestamp of any entry held.
+    pub fn lamport(&self) -> Lamport {
+        self.head.lamport
+    }
+
     /// How many entries are held and not known to be committed. Drafts are not entries yet.
     pub fn tentative_entries(&self) -> u64 {
         self.head.tentative_entries

@@ -29,6 +29,9 @@ struct Detour {
     operations: std::ops::Range<u64>,
 }
 
+/// One of a detour's operations, with the superseded version that it named. That may be forgotten later.
+type Committed = (Op, Context, Option<OldVersion>);
+
 /// What one command knows of the state that is shown.
 #[derive(Default)]
 pub(super) struct Admitted {
@@ -71,19 +74,26 @@ impl Work {
         } else if is_held {
             admitted.object = admitted.object.take().or_else(|| self.shown.clone());
         } else {
-            _ = rules::apply(&mut admitted.object, op, context, &mut Unchanging(&view));
+            _ = rules::apply(&mut admitted.object, op, context, &mut Unchanging(view.old_version(op.seen)));
         }
     }
 
     /// Call it before `op` is applied to the committed state.
     pub(super) fn note_commit(&mut self, tree: &mut Tree, op: &Op, context: &Context) {
         let id = op.seen.object;
+        // Only a site that has been restored can hold a delete until the fleet forgets the file. That may end a branch.
+        let is_head = |object: &Object| object.branches.iter().any(|it| it.head.id == op.seen.version);
+        if op.action == Action::Forget && self.admitted.is_apart() && self.committed().is_some_and(is_head) {
+            self.admitted.is_stale = true;
+            return end(tree, id);
+        }
         let earlier = self.admitted.is_apart().then(|| load(tree.rows(), Table::Locked, key(id))).flatten();
         let begin = || Detour { start: self.committed().cloned(), operations: 0..0 };
         let Some(mut detour) = earlier.or_else(|| is_held(&tree.view(), op, context, false).then(begin)) else {
             return;
         };
-        tree.txn().put(Table::Locked, key(id).number(detour.operations.end), &(op, context));
+        let row = (op, context, tree.view().old_version(op.seen));
+        tree.txn().put(Table::Locked, key(id).number(detour.operations.end), &row);
         detour.operations.end += 1;
         tree.txn().put(Table::Locked, key(id), &detour);
     }
@@ -97,14 +107,10 @@ impl Work {
         if is_stale || self.shown.as_ref().is_some_and(Object::is_directory) {
             object = self.fold_admitted(tree, id);
         }
-        // Only a site that has been restored can hold an entry until the fleet forgets what that has deleted.
         let heads = |object: &Object| Vec::from_iter(object.branches.iter().map(|it| (it.head.id, it.fork)));
-        object.take_if(|object| self.shown.as_ref().map(heads) != Some(heads(object)));
-        if object.is_none()
-            && let Some(Detour { operations, .. }) = load(tree.rows(), Table::Locked, key(id))
-        {
-            operations.for_each(|number| tree.txn().delete(Table::Locked, key(id).number(number)));
-            tree.txn().delete(Table::Locked, key(id));
+        debug_assert!(object.is_none() || self.shown.as_ref().map(heads) == object.as_ref().map(heads), "{id}");
+        if object.is_none() {
+            end(tree, id);
         }
         object
     }
@@ -115,16 +121,19 @@ impl Work {
         let committed = detour.iter().flat_map(|it| it.operations.clone()).map(|number| operation(tree, id, number));
         let queue = self.base.iter().map(|base| base.queue);
         let tentative = queue.flat_map(|it| it.after(rows, Line::Object(id), None).take(it.length() as usize));
-        let operations = committed.chain(tentative);
+        let operations = committed.chain(tentative.map(|(op, context): (Op, _)| {
+            let old = view.old_version(op.seen);
+            (op, context, old)
+        }));
         if let Some(directory) = self.shown.as_ref().filter(|it| it.is_directory()) {
             return unless_removed_early(&view, directory, operations);
         }
         let mut object = detour.as_ref().map_or(self.committed(), |it| it.start.as_ref()).cloned();
         let mut is_apart = false;
-        for (op, context) in operations {
+        for (op, context, old) in operations {
             match is_held(&view, &op, &context, is_apart) {
                 true => is_apart = true,
-                false => _ = rules::apply(&mut object, &op, &context, &mut Unchanging(&view)),
+                false => _ = rules::apply(&mut object, &op, &context, &mut Unchanging(old)),
             }
         }
         object.filter(|_| is_apart)
@@ -157,9 +166,9 @@ fn is_held(view: &View, op: &Op, Context { arrival, .. }: &Context, is_apart: bo
 
 /// A directory moves at once, or it could come to be inside itself. It stays only while the removal that took it is held,
 /// and nobody else has removed it since.
-fn unless_removed_early(view: &View, directory: &Object, operations: impl Iterator<Item = (Op, Context)>) -> Option<Object> {
+fn unless_removed_early(view: &View, directory: &Object, operations: impl Iterator<Item = Committed>) -> Option<Object> {
     let (removal, mut is_apart, mut stays) = (directory.trunk().removal(), false, false);
-    for (op, context) in operations.filter(|(op, _)| matches!(op.action, Action::Delete { .. })) {
+    for (op, context, _) in operations.filter(|(op, ..)| matches!(op.action, Action::Delete { .. })) {
         let (Arrival { lamport, by, .. }, is_held) = (context.arrival, is_held(view, &op, &context, false));
         is_apart |= is_held;
         stays = is_held && (stays || removal.is_some_and(|it| (it.lamport, it.by.site) == (lamport, by.site)));
@@ -168,7 +177,7 @@ fn unless_removed_early(view: &View, directory: &Object, operations: impl Iterat
     if stays {
         let branch = &mut object.branches[0];
         branch.undelete();
-        (branch.arrival.csn, branch.arrival.lamport) = (None, LEAVING);
+        branch.arrival = Arrival { csn: None, lamport: LEAVING, origin: ObjectId::ROOT.0.origin, index: 0, ..branch.arrival };
     }
     is_apart.then_some(object)
 }
@@ -177,12 +186,12 @@ fn unless_removed_early(view: &View, directory: &Object, operations: impl Iterat
 fn shorten(tree: &mut Tree, id: ObjectId) -> Option<Detour> {
     let mut detour: Detour = load(tree.rows(), Table::Locked, key(id))?;
     for number in detour.operations.clone() {
-        let (view, (op, context)) = (tree.view(), operation(tree, id, number));
+        let (view, (op, context, old)) = (tree.view(), operation(tree, id, number));
         if is_held(&view, &op, &context, false) {
             tree.txn().put(Table::Locked, key(id), &detour);
             return Some(detour);
         }
-        _ = rules::apply(&mut detour.start, &op, &context, &mut Unchanging(&view));
+        _ = rules::apply(&mut detour.start, &op, &context, &mut Unchanging(old));
         tree.txn().delete(Table::Locked, key(id).number(number));
         detour.operations.start += 1;
     }
@@ -190,7 +199,14 @@ fn shorten(tree: &mut Tree, id: ObjectId) -> Option<Detour> {
     None
 }
 
-fn operation(tree: &Tree, id: ObjectId, number: u64) -> (Op, Context) {
+fn end(tree: &mut Tree, id: ObjectId) {
+    if let Some(Detour { operations, .. }) = load(tree.rows(), Table::Locked, key(id)) {
+        operations.for_each(|number| tree.txn().delete(Table::Locked, key(id).number(number)));
+        tree.txn().delete(Table::Locked, key(id));
+    }
+}
+
+fn operation(tree: &Tree, id: ObjectId, number: u64) -> Committed {
     load(tree.rows(), Table::Locked, key(id).number(number)).expect("a detour has all its operations")
 }
 
@@ -198,12 +214,12 @@ fn key(id: ObjectId) -> Key {
     Key::new().bytes(ROW).version(id.0)
 }
 
-/// The old versions are the object's own, which this fold only reads.
-struct Unchanging<'v>(&'v View<'v>);
+/// The old version that an operation names. Those are the object's own, and this fold leaves them alone.
+struct Unchanging(Option<OldVersion>);
 
-impl Surroundings for Unchanging<'_> {
-    fn old_version(&self, seen: Seen) -> Option<OldVersion> {
-        self.0.old_version(seen)
+impl Surroundings for Unchanging {
+    fn old_version(&self, _: Seen) -> Option<OldVersion> {
+        self.0.clone()
     }
 
     fn keep_old_version(&mut self, _: ObjectId, _: OldVersion) {}

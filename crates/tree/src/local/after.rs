@@ -21,7 +21,7 @@ impl Tree<'_> {
         let (mut units, places) = (Units::default(), view.places_changed(ops));
         places.iter().for_each(|place| units.add(&view, place));
         // What takes or keeps a name that the entry leaves must be there first, and so must a side that it chooses.
-        let left = steps.iter().filter_map(Step::left).cloned().chain(std::mem::take(&mut units.relatives));
+        let left = Step::lasting(&steps).into_iter().filter_map(Step::left).cloned().chain(std::mem::take(&mut units.relatives));
         let mut versions = BTreeSet::from_iter(left.flat_map(|place| view.versions_at(&place)));
         versions.extend(ops.iter().filter(|op| op.action == Action::Keep).map(|op| op.seen));
         self.note_newcomers(entry, ops);

@@ -77,7 +77,7 @@ impl View<'_> {
     }
 
     /// Whether a directory is `outer`, or beneath it.
-    pub(crate) fn lies_in(&self, directory: ObjectId, outer: ObjectId) -> bool {
+    pub fn lies_in(&self, directory: ObjectId, outer: ObjectId) -> bool {
         self.lineage(directory).iter().any(|(above, _)| *above == outer)
     }
 

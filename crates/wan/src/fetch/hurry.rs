@@ -46,9 +46,10 @@ impl Scope {
             Some(name) => self.directories.contains(&place.parent) && place.name == *name,
             None => is_inside(place.parent),
         };
-        let kept = view.kept_for_revisions().filter(|it| view.is_frozen(it.object)).chain(view.frozen());
-        let kept = kept.filter(|it| view.places_of(it.object).iter().any(&mut covers));
-        let awaited: HashSet<ObjectId> = kept.filter_map(|it| it.awaited).collect();
+        let kept = view.frozen().into_iter().filter(|it| view.places_of(it.object).iter().any(&mut covers));
+        let mut awaited: HashSet<ObjectId> = kept.filter_map(|it| it.awaited).collect();
+        let held = Vec::from_iter(view.held().filter(|held| held.places(view).any(|place| covers(&place))));
+        awaited.extend(view.awaited_by(held.iter().map(|held| held.entry)).map(|want| want.seen.object));
         let wants =
             view.wants(None).filter(|want| awaited.contains(&want.seen.object) || covers(&want.place));
         wants.map(|want| (want.seen, want.content.size)).collect()
@@ -79,6 +80,10 @@ impl Wan {
             };
             let done_bytes = (total_bytes - bytes(&versions)).saturating_add(partly).min(total_bytes);
             progress.send_replace(Waiting::Fetching { files: versions.len(), done_bytes, total_bytes });
+            tokio::time::sleep(ROUND).await;
+        }
+        // What they let through may take a few ticks to show.
+        while self.0.site.view().tree().totals().overdue_looks > 0 {
             tokio::time::sleep(ROUND).await;
         }
         self.0.site.settle().await;

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
-use hawser_model::{Member, Seen, SiteId, SiteName};
+use hawser_model::{Lamport, Member, Seen, SiteId, SiteName};
 use hawser_replica::Vector;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -186,18 +186,23 @@ impl Wan {
 
     async fn await_shown(&self, sites: &BTreeSet<SiteId>, progress: &watch::Sender<Waiting>) {
         let rows = self.0.site.fresh().await;
-        let held_back = block_in_place(|| rows.tree().all_held_back());
-        let mut awaited = block_in_place(|| rows.tree().hiding_work_of(sites, &held_back));
+        let (last, mut held) = (rows.log().lamport(), Vec::from_iter(sites.iter().map(|site| (*site, Lamport(0)))));
         drop(rows);
         self.until(progress, |rows| {
             let view = rows.tree();
-            awaited = &awaited & &view.hiding_work_of(sites, &held_back);
-            (!awaited.is_empty()).then(|| {
-                match (&awaited & &view.hiding_work_of(&BTreeSet::new(), &[])).len() {
-                    0 => Waiting::Incoming(awaited.len()),
-                    files => Waiting::Programs(files),
-                }
-            })
+            // Each look begins where the last has ended.
+            held.retain_mut(|(site, since)| {
+                view.first_held(*site, *since).inspect(|first| *since = first.lamport).is_some() && *since <= last
+            });
+            (!held.is_empty()).then(|| Waiting::Incoming(view.totals().incoming_files.max(1) as usize))
+        })
+        .await;
+        let rows = self.0.site.fresh().await;
+        let mut awaited = block_in_place(|| rows.tree().hidden_by_programs());
+        drop(rows);
+        self.until(progress, |rows| {
+            awaited = &awaited & &rows.tree().hidden_by_programs();
+            (!awaited.is_empty()).then_some(Waiting::Programs(awaited.len()))
         })
         .await;
     }
@@ -279,7 +284,7 @@ impl Wan {
         self.until(progress, |rows| {
             // Stopping at the first that is late keeps each look cheap, with a million files to come.
             let view = rows.tree();
-            pop_while(&view, &mut incoming, |view, seen| view.is_readable(*seen) || is_excused(view, *seen));
+            pop_while(&view, &mut incoming, |view, seen| view.has_shown(*seen) || is_excused(view, *seen));
             pop_while(&view, &mut outgoing, |view, seen| view.is_stored(*seen) || is_excused(view, *seen));
             match (incoming.len(), outgoing.len()) {
                 (0, 0) => None,

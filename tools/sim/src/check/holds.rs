@@ -15,7 +15,7 @@ type State = (Body, Time);
 pub fn is_only_history(entry: &Entry, op: &Op) -> bool {
     let Action::Create { place, .. } = &op.action else { return false };
     let removals = [Action::Delete { from: place.clone() }, Action::Absorb];
-    let mut own = entry.ops.iter().filter(|it| it.seen.object == op.seen.object);
+    let mut own = entry.changes().map(|(_, it)| it).filter(|it| it.seen.object == op.seen.object);
     own.next_back().is_some_and(|last| last.seen == op.seen && removals.contains(&last.action))
 }
 

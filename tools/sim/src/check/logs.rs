@@ -178,6 +178,11 @@ impl Archive {
         (self.may_fork, self.has_forked) = (false, false);
     }
 
+    /// One that some site holds.
+    pub fn entry(&self, id: EntryId) -> &Entry {
+        &self.entries[&id]
+    }
+
     /// The entries that a site knows to be committed, in their order.
     pub fn committed(&self, held: &Held) -> impl Iterator<Item = &Entry> {
         held.commits.iter().map(|id| &self.entries[id])

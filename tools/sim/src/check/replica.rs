@@ -102,7 +102,7 @@ pub fn misses_the_same(view: &View, expected: &BTreeMap<Seen, Option<SiteId>>) -
 
 /// What status and history look up agrees with the objects that it is derived from.
 pub fn indexes_agree(view: &View, tree: &Tree, archive: &Archive) -> Checked {
-    // A site also fetches the primary's version under a newer one. That is not counted as incoming.
+    // A site also fetches the primary's version under a newer one, and those that held entries need. That is not counted as incoming.
     let is_newest = |seen: Seen| {
         view.object(seen.object)
             .is_some_and(|it| it.branches.iter().any(|branch| branch.head.id == seen.version))
@@ -112,7 +112,8 @@ pub fn indexes_agree(view: &View, tree: &Tree, archive: &Archive) -> Checked {
             let mut unstored = it.branches.iter().filter(|branch| !branch.head.stored);
             unstored.any(|branch| branch.fallback.is_some_and(|(_, version)| version == want.seen.version))
         });
-        ensure!(is_fallback, Promise::Reference, "{want:?} is wanted, though it is superseded, in {tree}");
+        let is_pinned = view.totals().held_entries > 0 && view.is_pinned(want.seen);
+        ensure!(is_fallback || is_pinned, Promise::Reference, "{want:?} is wanted, though it is superseded, in {tree}");
     }
     for site in view.members().into_iter().map(|member| member.id) {
         let wants = view.wants(None).filter(|want| want.author == site && is_newest(want.seen));

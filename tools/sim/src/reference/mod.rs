@@ -1,17 +1,18 @@
 //! The naive replica: start from nothing, apply the committed entries, then the tentative ones.
 //!
 //! It is the oracle for every faster method, so it shares no code with `hawser-tree`, keeps every
-//! version in memory and has no index. [`rules`] is the table of `docs/conflicts.md`, and [`show`]
-//! works out what a site shows from the definition.
+//! version in memory and has no index. [`rules`] is the table of `docs/conflicts.md`, [`admit`] says
+//! which entries wait for bytes, and [`show`] works out what a site shows from the definition.
 
+mod admit;
 mod forget;
 mod rules;
 mod show;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::{
-    Attrs, Barriers, Body, Entry, Genesis, Lamport, Name, ObjectId, Passage, Place, Seen, SiteId, Time,
+    Attrs, Barriers, Body, Entry, EntryId, Genesis, Lamport, Name, ObjectId, Passage, Place, Seen, SiteId, Time,
     VersionId,
 };
 use hawser_tree::ConflictKind;
@@ -27,6 +28,14 @@ pub struct Reference {
     committed: BTreeMap<VersionId, Place>,
     /// The places that committed entries had given each version, and have since moved it from.
     left: Vec<(VersionId, Place)>,
+    /// The entries of which no version, no move of a file and no removal is shown.
+    held: BTreeSet<EntryId>,
+    /// The files that those would have moved or removed.
+    put_off: BTreeSet<ObjectId>,
+    /// The files of which a deleted line is forgotten, each with how many entries came before that last happened.
+    ended: BTreeMap<ObjectId, usize>,
+    /// How many entries have been applied.
+    entries: usize,
     /// The rule that decided each operation, in order.
     pub fired: Vec<Rule>,
 }
@@ -103,6 +112,7 @@ enum Bytes {
 #[derive(Clone, Copy)]
 pub struct Deed {
     order: usize,
+    entry: EntryId,
     lamport: Lamport,
     uid: u32,
     /// It was made at the primary.
@@ -120,6 +130,18 @@ impl Reference {
         committed: impl Iterator<Item = &'a Entry>,
         tentative: impl Iterator<Item = &'a Entry>,
     ) -> Self {
+        Self::replay_around(&BTreeSet::new(), None, genesis, committed, tentative)
+    }
+
+    /// Likewise, for a site at which some of them are `held`. `whole` has had all applied.
+    pub fn replay_around<'a>(
+        held: &BTreeSet<EntryId>,
+        whole: Option<&Self>,
+        genesis: &Genesis,
+        committed: impl Iterator<Item = &'a Entry>,
+        tentative: impl Iterator<Item = &'a Entry>,
+    ) -> Self {
+        let committed: Vec<&Entry> = committed.collect();
         let mut tentative: Vec<&Entry> = tentative.collect();
         tentative.sort_by_key(|entry| (entry.lamport, entry.id.origin));
 
@@ -128,12 +150,17 @@ impl Reference {
             versions: BTreeMap::new(),
             committed: BTreeMap::new(),
             left: Vec::new(),
+            held: held.clone(),
+            put_off: BTreeSet::new(),
+            ended: whole.map(|it| it.ended.clone()).unwrap_or_default(),
+            entries: 0,
             fired: Vec::new(),
         };
         let (uid, gid) = genesis.root_owner;
         let place = Place { parent: ObjectId::ROOT, name: Name::new("root").expect("a valid name") };
         let founded = Deed {
             order: 0,
+            entry: EntryId { origin: ObjectId::ROOT.0.origin, seq: 0 },
             lamport: Lamport(0),
             uid,
             ashore: true,
@@ -151,7 +178,7 @@ impl Reference {
         tree.begin_on_demand(ObjectId::RECOVERED, "Recovered", Attrs::new(0o1777, uid, gid), founded);
         tree.begin_on_demand(ObjectId::QUARANTINE, "Quarantine", Attrs::new(0o700, uid, gid), founded);
 
-        for entry in committed {
+        for entry in &committed {
             let is_named = |line: &Line| entry.ops.iter().any(|op| op.seen.object == line.object);
             let named = tree.versions.iter().map(|(id, version)| (*id, &tree.lines[version.line]));
             let named = named.filter(|(_, line)| is_named(line));
@@ -165,7 +192,8 @@ impl Reference {
         tree.committed = places.collect();
         // Forgetting waits for its commit.
         tentative.retain(|entry| entry.ops.iter().all(|op| op.action != hawser_model::Action::Forget));
-        tentative.into_iter().for_each(|entry| tree.redo(entry));
+        tentative.iter().for_each(|entry| tree.redo(entry));
+        tree.keep_directories(&[committed, tentative].concat(), held);
         tree
     }
 
@@ -220,12 +248,16 @@ impl Reference {
     }
 
     fn redo(&mut self, entry: &Entry) {
-        for (index, op) in entry.ops.iter().enumerate() {
+        for (index, op) in entry.changes() {
+            if self.held.contains(&entry.id) && self.puts_off(op) {
+                continue;
+            }
             let rule = self.apply(
                 op,
                 entry.fork_of(index),
                 Deed {
                     order: self.fired.len() + 1,
+                    entry: entry.id,
                     lamport: entry.lamport,
                     uid: entry.uid,
                     ashore: entry.ashore,
@@ -233,8 +265,12 @@ impl Reference {
                     time: entry.time(),
                 },
             );
+            if matches!(rule, Rule::ForgetFork | Rule::ForgetFile) && self.held.is_empty() {
+                self.ended.insert(op.seen.object, self.entries);
+            }
             self.fired.push(rule);
         }
+        self.entries += 1;
     }
 
     fn begin_line(&mut self, object: ObjectId, head: VersionId, place: Place, arrival: Deed) -> usize {

@@ -210,7 +210,7 @@ impl Reference {
                 )
             }
             Action::ReplaceAttrs(new) => self.set_attrs(index, *seen, attrs.uid, &attrs.changes_to(new)),
-            Action::Create { .. } => unreachable!("dealt with above"),
+            Action::Create { .. } | Action::After(_) => unreachable!("dealt with before"),
             Action::Stored | Action::Dropped | Action::Missing | Action::Absent(_) => {
                 self.hear_of_bytes(seen.version, line.head == seen.version, action, deed)
             }

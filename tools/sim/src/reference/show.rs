@@ -68,10 +68,12 @@ impl Reference {
     }
 
     /// A version is shown if its bytes are here, it is not dismissed, and nothing made from it is here
-    /// or dismissed. A dismissed directory is shown while something in it is.
+    /// or dismissed. One whose entry is held is not here. A dismissed directory is shown while something in it is.
     fn shown_versions(&self, is_here: impl Fn(Seen) -> bool) -> BTreeSet<VersionId> {
         let here = |id: &VersionId| {
-            ObjectId(*id).is_shown_on_demand() || !self.versions[id].forgotten && is_here(self.seen(*id))
+            let version = &self.versions[id];
+            let is_admitted = version.body.is_directory() || !self.held.contains(&version.made.entry);
+            ObjectId(*id).is_shown_on_demand() || !version.forgotten && is_here(self.seen(*id)) && is_admitted
         };
         let mut shown: BTreeSet<VersionId> = self.versions.keys().copied().filter(here).collect();
         for (id, version) in &self.versions {
@@ -94,7 +96,7 @@ impl Reference {
             let arrival = self.line(*id).arrival;
             let claims = self.ancestry(*id).map(|id| &self.versions[&id]).filter(|version| version.claims);
             let claim = claims.map(|version| version.made.lamport).filter(|at| *at >= arrival.lamport).max();
-            (!self.versions[id].body.is_directory(), std::cmp::Reverse(claim), arrival.order)
+            (!self.versions[id].body.is_directory(), std::cmp::Reverse(claim), arrival.order, *id)
         });
         let looks = |id: VersionId| {
             let Attrs { mode, gid, xattrs, .. } = &self.versions[&id].attrs;

@@ -20,6 +20,7 @@ use hawser_tree::storage::MemoryRows;
 use hawser_tree::{LEAST_REFILL_MS, Stopwatch, View};
 
 use crate::check::gone::Gone;
+use crate::check::late::Successors;
 use crate::check::logs::Archive;
 use crate::check::private::Privacy;
 use crate::check::replica::{Digests, indexes_agree};
@@ -49,6 +50,7 @@ pub struct World {
     ledger: Ledger,
     overwrites: Overwrites,
     gone: Gone,
+    successors: Successors,
     privacy: Privacy,
     digests: Digests,
     /// By the timestamp of a nomination, the versions that were committed then.
@@ -76,6 +78,7 @@ impl World {
             ledger: Ledger::default(),
             overwrites: Overwrites::default(),
             gone: Gone::default(),
+            successors: Successors::default(),
             privacy: Privacy::default(),
             digests: Digests::default(),
             bequests: BTreeMap::new(),

@@ -1,9 +1,9 @@
 //! Compares a site with the naive reference.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use hawser_model::{Seen, Time};
+use hawser_model::{Entry, EntryId, Seen, Time};
 use hawser_replica::{Command, Log, execute};
 use hawser_tree::View;
 use hawser_tree::storage::{Rows, Txn};
@@ -21,17 +21,15 @@ use crate::shown::{Node, Tree};
 impl World {
     /// The reference knows nothing of drafts, so it is compared with what sealing them all would give.
     /// That in turn must be what is shown now, unless a draft hides what another site did. Nor does it
-    /// know of names that wait for a fork, so on the copy those forks land, nor of locks, so those end.
+    /// know of forgotten versions that are still shown, so on the copy their successors land, nor of locks, so those end.
     pub(super) fn watch_replica(&mut self, index: SiteIndex, now: Time) -> Checked {
         let site = &self.sites[index];
         let drafts = self.view(index).drafts();
         let is_frozen = self.view(index).totals().frozen > 0;
-        let awaits_revision = self.view(index).kept_for_revisions().next().is_some();
-        self.tally.count_if(awaits_revision, "shown: a deleted file, until its revision lands");
         let (rows, forks) = site.let_all_through(now);
         let mut here = Cow::Borrowed(&site.disk.here);
         if !forks.is_empty() {
-            self.tally.count("shown: a name as it was, until its fork lands");
+            self.tally.count("shown: a forgotten version, until its successor lands");
             here.to_mut().extend(&forks);
         }
         let view = View::new(&rows);
@@ -44,7 +42,11 @@ impl World {
         let resealed =
             (!drafts.is_empty() || !forks.is_empty() || is_frozen).then(|| Tree::read(&view)).transpose()?;
         let tree = resealed.as_ref().unwrap_or(&site.shown);
-        let (reference, expected) = self.reference(&rows, &site.disk.held, &here);
+        let mut waiting = Cow::Borrowed(&site.disk.waiting);
+        if !forks.is_empty() {
+            waiting = Cow::Owned(self.still_waiting(index, &here));
+        }
+        let (reference, expected) = self.reference(&rows, &site.disk.held, &here, &waiting);
         replica::equals_reference(&view, tree, &expected)?;
         replica::misses_the_same(&view, &reference.missing())?;
         self.digests.check(view.totals().digest, tree)?;
@@ -119,12 +121,47 @@ impl World {
         Ok(())
     }
 
-    /// What a site with these rows must show.
+    /// Works out which of a site's entries must wait for bytes, now that some have `arrived`, and checks that just those do.
+    /// Returns those that have been admitted.
+    pub(super) fn watch_arrivals(&mut self, index: SiteIndex, arrived: &[Entry]) -> Checked<Vec<Entry>> {
+        let origin = self.view(index).origin();
+        self.sites[index].disk.waiting.extend(arrived.iter().map(|entry| entry.id).filter(|id| id.origin != origin));
+        let still = self.still_waiting(index, &self.sites[index].disk.here);
+        let were = std::mem::replace(&mut self.sites[index].disk.waiting, still);
+        let (view, waiting) = (self.view(index), &self.sites[index].disk.waiting);
+        for entry in were.iter().map(|id| self.archive.entry(*id)) {
+            let must_wait = waiting.contains(&entry.id);
+            let how = if must_wait { "is shown too early" } else { "waits for nothing" };
+            ensure!(view.is_held(entry.into()) == must_wait, Promise::LateBytes, "at site {index}, {entry:?} {how}");
+        }
+        let count = view.totals().held_entries;
+        ensure!(count == waiting.len() as u64, Promise::LateBytes, "site {index} counts {count} held entries");
+        let admitted = Vec::from_iter(were.difference(waiting).map(|id| self.archive.entry(*id).clone()));
+        let held = Vec::from_iter(waiting.iter().map(|id| self.archive.entry(*id).after().cloned().unwrap_or_default()));
+        self.tally.count_if(!held.is_empty(), "shown: a name as it was, until other bytes land");
+        self.tally.count_if(held.iter().any(|it| !it.units.is_empty()), "shown: a unit as it was, until all its bytes land");
+        self.tally.count_if(held.iter().any(|it| !it.entries.is_empty()), "shown: an entry waits behind another origin's");
+        Ok(admitted)
+    }
+
+    fn still_waiting(&self, index: SiteIndex, here: &HashSet<Seen>) -> BTreeSet<EntryId> {
+        let (view, disk) = (self.view(index), &self.sites[index].disk);
+        if disk.waiting.is_empty() {
+            return BTreeSet::new();
+        }
+        let (committed, tentative) = (self.archive.committed(&disk.held), self.archive.tentative(&disk.held));
+        let waiting = Vec::from_iter(disk.waiting.iter().map(|id| self.archive.entry(*id)));
+        let reference = Reference::replay(view.genesis(), committed, tentative);
+        reference.still_held(view.genesis().names, &waiting, |seen| here.contains(&seen))
+    }
+
+    /// What all the entries in these rows come to, and what a site must show at which some are `waiting`.
     fn reference(
         &self,
         rows: &dyn Rows,
         held: &Held,
         here: &HashSet<Seen>,
+        waiting: &BTreeSet<EntryId>,
     ) -> (Reference, BTreeMap<Seen, Thing>) {
         let view = View::new(rows);
         let sealed = held.clone().advance(&Log::new(rows), &[view.origin()]);
@@ -134,17 +171,22 @@ impl World {
             .filter_map(version_made)
             .map(|(seen, _)| seen)
             .collect();
-        let tentative = self.archive.tentative(held).chain(&sealed);
-        let reference = Reference::replay(view.genesis(), self.archive.committed(held), tentative);
-        let things =
-            reference.show(view.genesis().names, |seen| here.contains(&seen) || fresh.contains(&seen));
+        let replay = |waiting, whole| {
+            let tentative = self.archive.tentative(held).chain(&sealed);
+            Reference::replay_around(waiting, whole, view.genesis(), self.archive.committed(held), tentative)
+        };
+        let nothing = BTreeSet::new();
+        let reference = replay(&nothing, None);
+        let admitted = (!waiting.is_empty()).then(|| replay(waiting, Some(&reference)));
+        let is_here = |seen| here.contains(&seen) || fresh.contains(&seen);
+        let things = admitted.as_ref().unwrap_or(&reference).show(view.genesis().names, is_here);
         (reference, things)
     }
 
     /// Counts the rules that decided the committed order.
     pub(super) fn tally_rules(&mut self) {
         let disk = &self.sites[self.living()[0]].disk;
-        let (reference, things) = self.reference(&disk.rows, &disk.held, &disk.here);
+        let (reference, things) = self.reference(&disk.rows, &disk.held, &disk.here, &disk.waiting);
         reference.fired.iter().for_each(|rule| self.tally.count(rule.name()));
         for thing in things.values() {
             let directory = thing.body.is_directory();
@@ -179,14 +221,13 @@ impl Site {
         rows
     }
 
-    /// A copy of its rows on which all drafts are sealed, all locks have ended, and the forks that names wait for have landed.
-    /// Also those forks.
+    /// A copy of its rows on which all drafts are sealed, all locks have ended, and the successors of forgotten versions have landed.
+    /// Also those successors.
     pub(super) fn let_all_through(&self, now: Time) -> (Txn<'_>, Vec<Seen>) {
         let mut rows = self.sealed(now);
         for file in &self.disk.locked {
             rows.absorb(execute(&rows, now, &Command::Locked(*file, false)).changes);
         }
-        // A companion that has waited for one database may then wait for a rival, or for a fork of its own.
         let mut forks = Vec::new();
         loop {
             let mut more = held_back(&View::new(&rows));
@@ -201,15 +242,9 @@ impl Site {
     }
 }
 
-/// The incoming versions of objects that are shown as they were, or whose companions are.
+/// The incoming versions of objects that are shown in forgotten ones.
 pub(super) fn held_back(view: &View) -> Vec<Seen> {
-    let companions =
-        view.frozen().into_iter().chain(view.kept_for_revisions()).filter_map(|frozen| frozen.awaited);
-    let databases: Vec<_> = companions.collect();
-    let is_awaited = |seen: &Seen| {
-        view.is_held_back(seen.object)
-            || view.shows_forgotten(seen.object)
-            || databases.contains(&seen.object)
-    };
+    let awaited = Vec::from_iter(view.frozen().into_iter().filter_map(|frozen| frozen.awaited));
+    let is_awaited = |seen: &Seen| view.shows_forgotten(seen.object) || awaited.contains(&seen.object);
     view.wants(None).map(|want| want.seen).filter(is_awaited).collect()
 }

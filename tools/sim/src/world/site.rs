@@ -1,10 +1,10 @@
 //! One simulated site: what is on its disks, and what it would lose with the power.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{Content, Member, NodeId, ObjectId, Seen, SiteId, SiteKey};
+use hawser_model::{Content, EntryId, Member, NodeId, ObjectId, Seen, SiteId, SiteKey};
 use hawser_replica::{Batch, EFFORT, Exchange};
 use hawser_tree::Ino;
 use hawser_tree::storage::MemoryRows;
@@ -29,6 +29,8 @@ pub struct Disk {
     pub held: Held,
     /// The versions that were saved or landed here.
     pub here: HashSet<Seen>,
+    /// Other origins' entries that must not be shown yet.
+    pub waiting: BTreeSet<EntryId>,
     pub holds: Holds,
     /// The versions that it has stopped showing, or would have but for a draft or a lock.
     /// One that a move revives after the site has acknowledged may be forgotten.

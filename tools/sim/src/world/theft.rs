@@ -1,7 +1,7 @@
 //! Sites whose keys are revoked, and the check that what they pass on with void keys takes nothing from the tree.
 
 use ed25519_dalek::SigningKey;
-use hawser_model::{Action, Entry, FleetChange, ObjectId, SiteId, SiteKey};
+use hawser_model::{Action, Entry, FleetChange, SiteId, SiteKey};
 use hawser_replica::Command;
 
 use super::World;
@@ -48,25 +48,6 @@ impl World {
             .iter()
             .filter(|it| view.is_retired(it.id) || it.generation < view.key_generation(it.id));
         sites.map(|it| it.id).filter(|id| *id != view.site()).collect()
-    }
-
-    /// The files that a void save has met among the commits after the `first` few, just after another of those had moved or
-    /// deleted them. The primary shows that before it looks at the save, as if they had come in two batches.
-    pub(super) fn shown_in_turns(&self, primary: SiteIndex, first: usize) -> Vec<ObjectId> {
-        let (view, mut left, mut files) = (self.view(primary), Vec::new(), Vec::new());
-        for entry in self.archive.committed(&self.sites[primary].disk.held).skip(first) {
-            let named = |is_it: fn(&Action) -> bool| {
-                entry.ops.iter().filter(move |op| is_it(&op.action)).map(|op| op.seen.object)
-            };
-            let site = entry.id.origin.site;
-            if view.is_retired(site) || view.key_generation(site) > 0 {
-                files.extend(
-                    named(|it| matches!(it, Action::Write { .. })).filter(|file| left.contains(file)),
-                );
-            }
-            left.extend(named(|it| matches!(it, Action::Move { .. } | Action::Delete { .. })));
-        }
-        files
     }
 
     /// Checks the commits after the `first` few, which `primary` has just made in one command.

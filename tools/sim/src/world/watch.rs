@@ -11,7 +11,7 @@ use super::site::Site;
 use super::users::node_of;
 use crate::check::called::Called;
 use crate::check::logs::version_made;
-use crate::check::{Checked, Promise, ensure, events, late, locks, posix};
+use crate::check::{Checked, Promise, ensure, events, locks, posix};
 use crate::history::{SiteIndex, User};
 use crate::metered::Metered;
 use crate::shown::Tree;
@@ -64,12 +64,7 @@ impl World {
         let forks = if started { held_back(&self.view(index)) } else { Vec::new() };
         let forked = |view: View| Vec::from_iter(forks.iter().map(|fork| view.object(fork.object)));
         let were_forked = started.then(|| forked(self.view(index)));
-        let frozen = |view: View| {
-            Vec::from_iter(
-                view.kept_for_revisions().filter(|it| view.is_frozen(it.object)).chain(view.frozen()),
-            )
-        };
-        let frozen = if started { frozen(self.view(index)) } else { Vec::new() };
+        let frozen = if started { self.view(index).frozen() } else { Vec::new() };
         let wanted: Vec<_> = if started { self.view(index).sought(None).collect() } else { Vec::new() };
         let may_commit = started && self.view(index).is_primary();
         // Commits that have been taken back, or that another primary has made, have been judged already.
@@ -77,7 +72,6 @@ impl World {
             && !self.archive.may_fork
             && (Log::new(self.rows(index)).is_committing() || matches!(command, Command::OpenEpoch { .. }));
         let shut_out = judges.then(|| (Log::new(self.rows(index)).csn(), self.shut_out_by(index)));
-        let first_commit = may_commit.then(|| Log::new(self.rows(index)).csn().0 as usize);
         let regime = started.then(|| self.view(index).regime());
         let counted = |view: View| (view.totals().conflict_changes, view.count_conflicts());
         let conflicts = started.then(|| counted(self.view(index)));
@@ -211,7 +205,10 @@ impl World {
         let gained = self.watch_log(index, log_grew, may_commit)?;
         // A revocation is concurrent with all that it voids.
         self.concurrent |= may_commit && !self.shut_out_by(index).is_empty();
-        let in_turns = first_commit.map(|first| self.shown_in_turns(index, first)).unwrap_or_default();
+        let origin = self.view(index).origin();
+        for own in gained.iter().filter(|entry| entry.id.origin == origin) {
+            self.successors.record(own, &before, &self.sites[index].shown);
+        }
         if let Some((csn, sites)) = shut_out.filter(|(_, sites)| !sites.is_empty()) {
             self.check_void_commits(index, csn.0 as usize, &sites)?;
         }
@@ -234,6 +231,13 @@ impl World {
                 versions.map(|(seen, _)| seen).filter(|seen| View::new(&disk.rows).has_landed(*seen)),
             );
         }
+        // A state has no entries to keep in order with.
+        let admitted = if was_adopting || Log::new(self.rows(index)).is_adopting() {
+            self.sites[index].disk.waiting.clear();
+            Vec::new()
+        } else {
+            self.watch_arrivals(index, &gained)?
+        };
 
         let saved =
             if let Command::Call { call: Call::Save(save), .. } = &command { Some(save.ino) } else { None };
@@ -256,7 +260,7 @@ impl World {
                 self.view(index).totals().frozen > 0,
                 "shown: a file as it was, until it is unlocked",
             );
-            late::names_stay(&before, self.shown(index), &self.view(index), &in_turns)?;
+            self.successors.names_stay(&admitted, &before, self.shown(index), &self.view(index))?;
         }
         self.check_bytes(index)?;
         self.ledger.check_own_saves(index, self.shown(index))?;
@@ -375,7 +379,7 @@ impl World {
             }
             // A site may land by itself a version whose bytes it has. That it has them is checked apart.
             let is_here = |(seen, body): &(Seen, &Body)| {
-                made_here || body.bytes_apart().is_none() || view.has_landed(*seen)
+                made_here || body.bytes_apart().is_none() || view.holds_bytes_of(*seen) || view.has_landed(*seen) && view.has_shown(*seen)
             };
             disk.here.extend(entry.ops.iter().filter_map(version_made).filter(is_here).map(|(seen, _)| seen));
         }

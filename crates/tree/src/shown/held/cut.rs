@@ -14,6 +14,11 @@ use crate::storage::Table;
 use crate::{Tree, View};
 
 impl View<'_> {
+    /// Whether a held entry has pinned a version.
+    pub fn is_pinned(&self, seen: Seen) -> bool {
+        self.decoded(seen.object).pinned.contains(&seen.version)
+    }
+
     /// The cut of one of `held`'s units, unless that has been admitted.
     fn cut_of(&self, unit: Unit, held: &HeldEntry) -> Option<Lamport> {
         let cut = self.tip(&Lane::Unit(unit), held.at.origin)?.cut?;

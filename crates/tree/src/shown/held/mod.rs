@@ -96,6 +96,17 @@ impl Step {
         })
     }
 
+    /// Those of `steps` that are not for a file which they both make and remove. That is only for the history.
+    pub fn lasting(steps: &[Self]) -> Vec<&Self> {
+        let removed = steps.iter().filter(|step| matches!(step, Self::Removes(..))).map(Self::seen);
+        let mut fleeting = BTreeSet::from_iter(removed.map(|seen| seen.object));
+        if !fleeting.is_empty() {
+            let created = steps.iter().filter(|step| matches!(step, Self::Creates(..)));
+            fleeting = created.map(|step| step.seen().object).filter(|id| fleeting.contains(id)).collect();
+        }
+        steps.iter().filter(|step| !fleeting.contains(&step.seen().object)).collect()
+    }
+
     pub fn seen(&self) -> Seen {
         let (Self::Creates(seen, _) | Self::Saves(seen, _) | Self::Moves(seen, ..) | Self::Removes(seen, _)) =
             self;
@@ -130,14 +141,15 @@ impl Step {
 impl HeldEntry {
     /// The versions that must be there.
     fn needs(&self) -> BTreeSet<Seen> {
+        let steps = Step::lasting(&self.steps);
         let is_plain = self.after.units.is_empty()
             && self.after.versions.is_empty()
-            && self.steps.iter().all(|step| step.made().is_some());
+            && steps.iter().all(|step| step.made().is_some());
         if is_plain {
             return BTreeSet::new();
         }
         let (removals, others): (Vec<_>, Vec<_>) =
-            self.steps.iter().partition(|step| matches!(step, Step::Removes(..)));
+            steps.into_iter().partition(|step| matches!(step, Step::Removes(..)));
         let own = others.into_iter().map(|step| step.made().unwrap_or(step.seen()));
         let mut needs = BTreeSet::from_iter(own.chain(self.after.versions.iter().copied()));
         removals.into_iter().for_each(|step| _ = needs.remove(&step.seen()));

@@ -1,6 +1,6 @@
 //! What is held, and what for: the answers for `status` and `fetch`. No command asks them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::{Barrier, Barriers, EntryRef, Lamport, ObjectId, Place, Seen};
 
@@ -16,18 +16,43 @@ pub struct Held {
     /// The things that it makes, saves, moves or removes.
     pub objects: Vec<ObjectId>,
     /// The places that it takes them from, or brings them to.
-    pub places: Vec<Place>,
+    named: Vec<Place>,
+}
+
+impl From<HeldEntry> for Held {
+    fn from(HeldEntry { at, steps, .. }: HeldEntry) -> Self {
+        let objects = BTreeSet::from_iter(steps.iter().map(|step| step.seen().object));
+        Self { entry: at, objects: objects.into_iter().collect(), named: steps.iter().flat_map(Step::places).cloned().collect() }
+    }
+}
+
+impl Held {
+    /// The places where it changes something.
+    pub fn places(&self, view: &View) -> impl Iterator<Item = Place> {
+        self.named.iter().cloned().chain(self.objects.iter().flat_map(|id| view.places_of(*id)))
+    }
 }
 
 impl View<'_> {
     /// All that are held: site by site, and the oldest first.
     pub fn held(&self) -> impl Iterator<Item = Held> {
-        let sites = if self.header.totals.held_entries > 0 { self.members_ever() } else { Vec::new() };
-        sites.into_iter().flat_map(|site| self.held_of(site.id, Lamport(0))).map(|held| Held {
-            entry: held.at,
-            objects: BTreeSet::from_iter(held.steps.iter().map(|it| it.seen().object)).into_iter().collect(),
-            places: held.steps.iter().flat_map(Step::places).cloned().collect(),
+        self.all_held().map(Held::from)
+    }
+
+    /// Likewise, each with a version that it waits for.
+    pub fn held_for(&self) -> impl Iterator<Item = (Held, Option<Want>)> {
+        let mut known = BTreeMap::<EntryRef, Option<Want>>::new();
+        self.all_held().map(move |held| {
+            let earlier = held.follows.last().and_then(|earlier| known.get(earlier)?.clone());
+            let want = earlier.or_else(|| self.awaited_by([held.at]).next());
+            known.insert(held.at, want.clone());
+            (held.into(), want)
         })
+    }
+
+    fn all_held(&self) -> impl Iterator<Item = HeldEntry> {
+        let sites = if self.header.totals.held_entries > 0 { self.members_ever() } else { Vec::new() };
+        sites.into_iter().flat_map(|site| self.held_of(site.id, Lamport(0)))
     }
 
     /// The versions that are being fetched, and with which `entries` would be admitted. It reads entries only as it goes on.
