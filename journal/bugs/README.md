@@ -70,7 +70,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (850)
+## Fixed (851)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -142,6 +142,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [bystander-saves-truncation](bystander-saves-truncation.md): Another program's close published a truncation as an empty file
 - [bystanders-fsync-publishes-half-a-transaction](bystanders-fsync-publishes-half-a-transaction.md): Another program's `fsync` sent half a transaction to other sites
 - [calls-fail-with-estale](calls-fail-with-estale.md): `chmod` and `O_CREAT` could fail with `ESTALE`
+- [catch-up-time-counts-files-that-wait](catch-up-time-counts-files-that-wait.md): The forecast of a catch-up counted files that a rule holds back
 - [change-of-case-is-skipped-under-namesake](change-of-case-is-skipped-under-namesake.md): A rename that only changes case does nothing beneath a directory of the new spelling
 - [changing-nodes-under-load-loses-saves](changing-nodes-under-load-loses-saves.md): Growing, replacing and shrinking a site under load lost its history
 - [checker-did-not-know-a-stopped-patch](checker-did-not-know-a-stopped-patch.md): The checker took half a patch, set aside by a clean stop, for a torn file

@@ -26,6 +26,8 @@ impl Level {
     pub const BACKDATING: Self = Self(4);
     /// Adds the tally by which a mirror notices that its memory is an old copy.
     pub const TALLIES: Self = Self(4);
+    /// Adds the bytes that a rule keeps waiting to a gateway's account of its links.
+    pub const FORECASTS: Self = Self(5);
     /// Adds [`crate::Action::Heir`].
     pub const HEIRS_OF_FOLDERS: Self = Self(4);
     /// Adds the command by which the sync of a directory confirms deletes.

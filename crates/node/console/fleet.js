@@ -13,6 +13,7 @@ export async function fleet({ site }) {
   const isLevel = !waiting.length && !site.catch_up_seconds && !site.incoming_files && !site.outgoing_bytes && !site.tentative_entries;
   const eta =
     times.includes(null) ? "Cannot tell"
+    : site.incoming_files && !Math.max(...times) ? "The rest waits"
     : !isLevel ? span(Math.max(...times))
     : isInTouch ? "Nothing to do" : "None known";
   const obstacles = site.obstacles.map((text) => el("p", {}, text[0].toUpperCase(), text.slice(1)));

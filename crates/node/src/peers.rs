@@ -119,7 +119,8 @@ impl Node {
             });
         }
         report.remaining_bytes = ours[0].left;
-        report.bytes_per_second = ours[0].seconds.map_or(0, |seconds| ours[0].left / seconds.max(1));
+        let moving = ours[0].left.saturating_sub(contact.progress.put_off_bytes);
+        report.bytes_per_second = ours[0].seconds.map_or(0, |seconds| moving / seconds.max(1));
         let is_cut_off = !view.is_primary() && !is_in_touch(view, &contact, view.primary());
         report.catch_up_seconds = Drain::seconds_for_all(ours).filter(|_| report.usable && !is_cut_off);
     }

@@ -112,6 +112,7 @@ impl Gateway {
         tasks.spawn(async move { fetcher.run(horizon).await });
         let account = progress::watch(
             (&self.site, &self.trader, &self.fetcher, &self.marks),
+            self.meter.standing(),
             &self.links,
             &self.progress,
         );

@@ -29,6 +29,11 @@ impl Standing {
         self.others.values().chain([&self.own])
     }
 
+    /// Whether any rule keeps some files for an unmetered link.
+    pub fn has_waiting(&self) -> bool {
+        self.all_rules().any(|rules| !rules.unmetered && !rules.waiting.is_empty())
+    }
+
     /// This site's, unless its link is unmetered for now.
     pub fn budget(&self) -> Option<u64> {
         self.own.budget.filter(|_| !self.own.unmetered)

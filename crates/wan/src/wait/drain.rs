@@ -25,7 +25,7 @@ const LASTING_FROM: usize = 3;
 pub struct Drain {
     /// What is left.
     pub left: u64,
-    /// How long that will take, if it is shrinking.
+    /// How long that will take, if it is shrinking. What a rule keeps waiting takes no time.
     pub seconds: Option<u64>,
     /// It has not moved for a quarter of a minute.
     pub is_stalled: bool,
@@ -47,6 +47,12 @@ impl Meter {
     /// Whether there has been a backlog for more than a moment.
     pub fn has_lasted(&self) -> bool {
         self.0.len() >= LASTING_FROM
+    }
+
+    /// Like [`Self::read`], if so much of what is `left` has been `put_off`.
+    pub fn read_without(&mut self, left: u64, put_off: u64) -> Drain {
+        let moving = self.read(left.saturating_sub(put_off));
+        Drain { left, seconds: moving.seconds.or((moving.left == 0 && left > 0).then_some(0)), ..moving }
     }
 
     /// Takes this second's reading.
@@ -87,6 +93,14 @@ mod tests {
         assert_eq!(after([10, 500, 1000]).seconds, None);
         assert_eq!(after([12_000_000, 11_999_980]).seconds, None);
         assert_eq!(after((0..=20).map(|gone| u64::MAX - gone)).seconds, Some(u64::MAX - 20));
+    }
+
+    #[test]
+    fn what_has_been_put_off_is_left_and_takes_no_time() {
+        let mut meter = Meter::default();
+        let seconds = [5300, 5200, 5100, 5000].map(|left| meter.read_without(left, 5000).seconds);
+        assert_eq!(seconds, [None, Some(2), Some(1), Some(0)]);
+        assert_eq!(meter.read_without(5000, 5000).left, 5000);
     }
 
     #[test]

@@ -8,6 +8,7 @@ pub(crate) mod drain;
 mod holders;
 pub(crate) mod mark;
 pub(crate) mod progress;
+mod put_off;
 pub(crate) mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -17,8 +17,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::fetch::Fetcher;
 use crate::log::Trader;
+use crate::metered::Standing;
 use crate::wait::drain::{Drain, Meter};
 use crate::wait::mark::Marks;
+use crate::wait::put_off::PutOff;
 
 /// A smaller backlog is mostly gone before anybody could read about it, and is told of only once it has lasted.
 const WORTH_TELLING_BYTES: u64 = 1 << 20;
@@ -36,6 +38,9 @@ pub struct Progress {
     pub incoming: Wait,
     /// For each other site.
     pub peers: BTreeMap<SiteId, PeerProgress>,
+    /// How many of the incoming bytes a rule keeps for an unmetered link.
+    #[serde(with = "Added::<7313>")]
+    pub put_off_bytes: u64,
 }
 
 /// Bytes that a site is waiting for.
@@ -79,11 +84,13 @@ struct Account {
 /// Keeps `latest` up to date, for as long as it runs.
 pub(crate) async fn watch(
     (site, trader, fetcher, marks): (&Site, &Trader, &Fetcher, &Marks),
+    standing: tokio::sync::watch::Receiver<Standing>,
     links: &Links,
     latest: &Mutex<Progress>,
 ) {
     let (mut accounts, mut all_bytes) = (HashMap::<SiteId, Account>::new(), Meter::default());
     let (mut confirmed, mut confirm_from) = (None, 0);
+    let mut put_off = PutOff::default();
     for second in 0.. {
         let is_waiting = site.view().tree().totals().incoming_bytes > 0;
         let arrived = if is_waiting { fetcher.arrived().await } else { HashMap::new() };
@@ -102,7 +109,10 @@ pub(crate) async fn watch(
                     .is_ok_and(|space| space.room(Purpose::Incoming) < WORTH_TELLING_BYTES);
             let left =
                 arrived.values().fold(view.totals().incoming_bytes, |left, it| left.saturating_sub(*it));
-            let incoming = Wait { bytes: all_bytes.read(left), is_full };
+            let standing = standing.borrow().clone();
+            let put_off = put_off.read(&rows, standing);
+            let put_off_bytes = put_off.values().copied().fold(0, u64::saturating_add);
+            let incoming = Wait { bytes: all_bytes.read_without(left, put_off_bytes), is_full };
 
             let mut peers = BTreeMap::new();
             for peer in view.members().into_iter().map(|member| member.id).filter(|id| *id != view.site()) {
@@ -119,7 +129,7 @@ pub(crate) async fn watch(
                         .map(|has| account.entries_out.read(held.count_beyond(has))),
                     entries_in: account.entries_in.read(arrears.as_ref().map_or(0, |it| it.to_receive)),
                     bytes_out: said.filter(|_| is_direct),
-                    bytes_in: account.bytes_in.read(left),
+                    bytes_in: account.bytes_in.read_without(left, put_off.get(&peer).copied().unwrap_or(0)),
                     is_heard: arrears.is_some(),
                     is_holding_commits: peer == primary && arrears.is_some_and(|it| !it.is_committing),
                 };
@@ -140,7 +150,7 @@ pub(crate) async fn watch(
                     account.told = ours;
                 }
             }
-            Progress { incoming, peers }
+            Progress { incoming, peers, put_off_bytes }
         });
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
