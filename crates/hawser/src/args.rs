@@ -51,6 +51,10 @@ pub(crate) enum Command {
     InUse(crate::in_use::InUse),
     /// Have programs told that a file is in use, while another site has it open for editing
     Guard(crate::in_use::Guard),
+    /// Mark a folder whose files belong together, such as an assembly and its parts
+    ///
+    /// While bytes are on their way, other sites show its files only in states that they had where they were saved.
+    Unit(crate::unit::Args),
     /// Bring back an old version or something deleted, or put a folder back as it was at some time
     ///
     /// Only --version and --at replace anything, and what they replace stays in `hawser history`.

@@ -28,6 +28,7 @@ mod run;
 mod samba;
 mod status;
 mod trust;
+mod unit;
 mod units;
 mod upgrade;
 mod usage;
@@ -78,6 +79,7 @@ fn main() -> ExitCode {
         Command::History(args) => history::list(args),
         Command::InUse(args) => in_use::in_use(args),
         Command::Guard(args) => in_use::guard(args),
+        Command::Unit(args) => unit::unit(args),
         Command::Log(args) => past::log(args),
         Command::Restore(args) => history::restore(args),
         Command::Import(args) => import::import(args),

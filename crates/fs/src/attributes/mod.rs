@@ -342,6 +342,12 @@ impl FileSystem {
         if name == STATE_XATTR {
             return Err(Errno::PERM);
         }
+        // The mark has everybody's saves beneath a folder wait for each other.
+        if name == hawser_model::UNIT_XATTR
+            && ![0, self.current(&self.0.site.fresh().await, ino).await?.attrs.uid].contains(&caller.uid)
+        {
+            return Err(Errno::PERM);
+        }
         if is_acl(&name) {
             return self.set_acl(caller, ino, name, value, false).await;
         }

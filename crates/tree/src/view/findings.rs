@@ -195,8 +195,9 @@ impl Search<'_> {
     fn copy(&mut self, dir: &Directory, copy: &Thing, original: &Name, by: Stamp) {
         let Face { seen, line, .. } = *copy.leader();
         // A fork that has been deleted does not count, or forgetting it would change the kind.
-        let forked =
-            line != seen.object.0 || self.view.record(seen.object).living().any(|it| it.fork.is_some());
+        let record = self.view.decoded(seen.object);
+        let mut branches = record.admitted_object().into_iter().flat_map(|object| &object.branches);
+        let forked = line != seen.object.0 || branches.any(|it| it.fork.is_some() && it.removal().is_none());
         let kind = if forked { ConflictKind::EditEdit } else { ConflictKind::SameName };
         self.found.push(Finding { original: Some(original.clone()), ..finding(dir, copy, kind, by) });
     }

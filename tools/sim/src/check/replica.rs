@@ -105,7 +105,7 @@ pub fn indexes_agree(view: &View, tree: &Tree, archive: &Archive) -> Checked {
     // A site also fetches the primary's version under a newer one, and those that held entries need. That is not counted as incoming.
     let is_newest = |seen: Seen| {
         view.object(seen.object)
-            .is_some_and(|it| it.branches.iter().any(|branch| branch.head.id == seen.version))
+            .is_some_and(|it| it.branches.iter().any(|it| it.head.id == seen.version && it.removal().is_none()))
     };
     for want in view.wants(None).filter(|want| !is_newest(want.seen)) {
         let is_fallback = view.object(want.seen.object).is_some_and(|it| {

@@ -2,6 +2,7 @@
 //!
 //! A change to a list changes the history of every seed that draws from it, so a new kind gets a list and seeds of its own.
 
+use hawser_model::UNIT_XATTR;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -102,6 +103,26 @@ pub(super) const REVISING: [(u32, Draw<Vec<Act>>); 2] = [
 /// What also happens in those: entries travel without their bytes.
 pub(super) const HASTE: [(u32, Draw<Step>); 2] =
     [(25, |g, _, s| Step::Talk(s, g.peer(s))), (15, |_, _, s| Step::Wait(s, 2_500))];
+
+/// What users also do in the seeds with units: they mark folders, save several files in one, and pack what is there.
+pub(super) const PACKING: [(u32, Draw<Vec<Act>>); 3] = [
+    (8, |g, w, s| {
+        let mark = String::from_utf8_lossy(UNIT_XATTR).into();
+        vec![Act::Xattr(g.directory(w, s), mark, g.rng.random_ratio(4, 5).then(|| "1".into()))]
+    }),
+    (25, |g, w, s| {
+        let (folder, names) = (g.directory(w, s), Vec::from_iter(g.names.choose_multiple(&mut g.rng, 3).cloned()));
+        names.iter().map(|name| Act::Write(join(&folder, name), g.text())).collect()
+    }),
+    (10, |g, w, s| {
+        let pack = Act::Write(g.place(w, s), g.text());
+        [vec![pack, Act::Unlink(g.file(w, s))], remove_all(w.shown(s), &g.directory(w, s))].concat()
+    }),
+];
+
+/// What also happens in those: bytes land a few at a time.
+pub(super) const TRICKLING: [(u32, Draw<Step>); 2] =
+    [(20, |g, _, s| Step::Fetch(s, g.peer(s), g.rng.random())), (20, |_, _, s| Step::Land(s))];
 
 /// What also happens in the seeds in which groups share folders.
 pub(super) const SHARING: [(u32, Draw<Step>); 1] = [(12, |g, w, s| g.plan_same_folder(w, s))];

@@ -36,6 +36,9 @@ pub const APPEND_SEEDS: std::ops::Range<u64> = 1 << 51..1 << 52;
 /// In these seeds users save revisions, and delete what those replace.
 pub const REVISION_SEEDS: std::ops::Range<u64> = 1 << 52..1 << 53;
 
+/// In these seeds users work in git directories, marked folders, databases and shapefiles.
+pub const UNIT_SEEDS: std::ops::Range<u64> = 1 << 53..1 << 54;
+
 /// In these seeds sites choose hubs.
 pub const HUB_SEEDS: std::ops::Range<u64> = 1 << 41..1 << 42;
 
@@ -150,6 +153,13 @@ impl Generator {
             generator.names.push("f0.dwg".into());
             generator.work.extend(mixes::REVISING);
             generator.weather.extend(mixes::HASTE);
+        }
+        if UNIT_SEEDS.contains(&seed) {
+            let units = [&["r.git"][..], &["w.shp", "w.dbf"], &["a-journal"], &["a.gz"]];
+            let names = units.into_iter().filter(|_| generator.rng.random()).flatten();
+            generator.names.extend(Vec::from_iter(names.map(|name| name.to_string())));
+            generator.work.extend(mixes::PACKING);
+            generator.weather.extend(mixes::HASTE.into_iter().chain(mixes::TRICKLING));
         }
         if seed % 4 == 3 {
             generator.names.push("a-wal".into());

@@ -27,3 +27,4 @@ mod stalls;
 mod story;
 mod succession;
 mod theft;
+mod units;
