@@ -1,6 +1,6 @@
 //! Adding to the logs. Nothing here checks an entry; see [`crate::ingest`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use hawser_model::{Action, Entry, EntryId, EntryRef, FleetChange, Lamport, ObjectId, Op, Origin, Sealed, Seen, codec};
 use hawser_tree::storage::{Key, Table};
@@ -32,6 +32,8 @@ pub(crate) struct Writer {
     is_mid_draft: bool,
     /// The primary has committed an earlier one's word on bytes, which may have misled its heir.
     must_name_heir_again: bool,
+    /// The parts of a draft whose last has yet to come, each with its user.
+    parts: Vec<(u32, Vec<Op>)>,
     /// A program is waiting for the command.
     is_for_call: bool,
     /// Objects that a commit may have left alive without their newest bytes.
@@ -47,6 +49,7 @@ impl Writer {
             opens_epoch: false,
             is_mid_draft: false,
             must_name_heir_again: false,
+            parts: Vec::new(),
             is_for_call: false,
             perhaps_lost: BTreeSet::new(),
             tail: Tail::default(),
@@ -411,23 +414,28 @@ impl Journal for WriterIfNeeded {
 
 impl Journal for Writer {
     fn append(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>) {
-        self.write_draft(tree, uid, ops, true);
+        let mut parts = VecDeque::from_iter(std::mem::take(&mut self.parts).into_iter().chain([(uid, ops)]));
+        while let Some((uid, ops)) = parts.pop_front() {
+            let later = Vec::from_iter(parts.iter().flat_map(|(_, ops)| ops).filter_map(Op::made));
+            self.write_draft(tree, uid, ops, &later, parts.is_empty());
+        }
     }
 
-    fn append_part(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>) {
-        self.write_draft(tree, uid, ops, false);
+    fn append_part(&mut self, _: &mut Tree, uid: u32, ops: Vec<Op>) {
+        self.parts.push((uid, ops));
     }
 }
 
 impl Writer {
-    fn write_draft(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>, is_its_end: bool) {
+    /// The rest of the draft makes the `later` versions.
+    fn write_draft(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>, later: &[Seen], is_its_end: bool) {
         // Only huge extended attributes on dozens of files make a draft too large for other sites to take whole.
         let (mut entry, mut bytes) = (Vec::new(), 0);
         self.is_mid_draft = true;
         let ops = tree.view().with_word_on_forks(ops);
         for op in ops {
             if bytes >= MAX_ENTRY_BYTES {
-                self.write_in_order(tree, uid, std::mem::take(&mut entry));
+                self.write_in_order(tree, uid, std::mem::take(&mut entry), later);
                 bytes = 0;
             }
             bytes += codec::encode(&op).len();
@@ -435,14 +443,14 @@ impl Writer {
         }
         self.is_mid_draft = !is_its_end;
         if !entry.is_empty() {
-            self.write_in_order(tree, uid, entry);
+            self.write_in_order(tree, uid, entry, later);
         }
     }
 
     /// Logs `ops`, with what other sites are to show them after.
-    fn write_in_order(&mut self, tree: &mut Tree, uid: u32, mut ops: Vec<Op>) {
+    fn write_in_order(&mut self, tree: &mut Tree, uid: u32, mut ops: Vec<Op>, later: &[Seen]) {
         let entry = EntryRef { lamport: Lamport(self.head.lamport.0 + 1), origin: tree.view().origin() };
-        ops.extend(tree.word_on_order(entry, &ops));
+        ops.extend(tree.word_on_order(entry, &ops, later));
         self.write(tree, uid, ops, None);
     }
 }

@@ -220,6 +220,7 @@ fn adopt_some(
     adopter.show(tree);
     here.into_iter().for_each(|version| _ = tree.land(version));
 
+    tree.note_adopted(adopted.iter().copied());
     for id in adopted {
         tree.prune_unread(id);
         tree.land_uncovered(id);

@@ -122,8 +122,8 @@ pub(super) fn sharing_bytes_with(view: &View, rows: &dyn Rows, object: ObjectId)
     bodies.flat_map(|body| staged_with(rows, &body)).collect()
 }
 
-/// The staged objects that have had the bytes which `object` is to have. A file that has gone on as a backup stands in
-/// for that until it lands, but only if both are adopted at once.
+/// The staged objects that have had the bytes which `object` is to have. A file that has gone on as a backup is shown
+/// until that has landed, but only if both are adopted at once.
 pub(super) fn staged_alike(rows: &dyn Rows, object: ObjectId) -> Vec<ObjectId> {
     let Some((_, Some(Piece::Object(staged)))) = load::<Difference>(rows, Table::Staged, Key::of(object))
     else {

@@ -12,7 +12,8 @@ use crate::{Tree, View};
 
 impl Tree<'_> {
     /// The last operation of this site's next entry, if it needs one. `ops` are the others, which have yet to be applied.
-    pub fn word_on_order(&mut self, entry: EntryRef, ops: &[Op]) -> Option<Op> {
+    /// If they are only a part of a draft, the rest makes the `later` versions.
+    pub fn word_on_order(&mut self, entry: EntryRef, ops: &[Op], later: &[Seen]) -> Option<Op> {
         let steps = Vec::from_iter(ops.iter().filter_map(Step::of));
         if steps.is_empty() || self.view().level() < Level::ARRIVALS {
             return None;
@@ -24,6 +25,7 @@ impl Tree<'_> {
         let left = Step::lasting(&steps).into_iter().filter_map(Step::left).cloned().chain(std::mem::take(&mut units.relatives));
         let mut versions = BTreeSet::from_iter(left.flat_map(|place| view.versions_at(&place)));
         versions.extend(ops.iter().filter(|op| op.action == Action::Keep).map(|op| op.seen));
+        versions.extend(later);
         self.note_newcomers(entry, ops);
         versions.extend(self.revisions_of(ops));
         for step in &steps {

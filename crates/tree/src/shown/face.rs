@@ -119,6 +119,8 @@ impl Face {
             && self.attrs.admits_the_same(&other.attrs)
             && self.attrs.xattrs.get(DEFAULT_ACL) == other.attrs.xattrs.get(DEFAULT_ACL)
             && (self.company(), self.kept) == (other.company(), other.kept)
+            // Two sites may give their entries the same timestamp.
+            && (!self.apart || self.author.site == other.author.site)
     }
 
     /// The save whose versions alone it merges with, if it is kept apart.

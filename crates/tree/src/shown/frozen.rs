@@ -9,6 +9,7 @@
 //!   written into the database. It would corrupt any other version;
 //! - a file that is shown in a version which the fleet has forgotten, until a later one lands. That is the lot
 //!   of a site that is restored from an old backup;
+//! - at such a site, a file that an [adopted](super::adopted) state has replaced by one whose bytes are late;
 //! - a file that goes because it was renamed over a frozen one. Its bytes would be shown nowhere.
 //!
 //! Local calls act on frozen faces as on any others. Like [deferring](crate::local), freezing is done
@@ -36,7 +37,7 @@ const FORGOTTEN_ROW: &[u8] = b"o";
 enum Cause {
     /// The end of the locks on this file.
     Lock(Ino),
-    /// The bytes of this file, which shows a forgotten version and which they were renamed over.
+    /// The bytes of this file, which replaces them.
     Incoming(ObjectId),
     /// The object's own bytes, since the version that it shows is forgotten.
     Forgotten(ObjectId),
@@ -129,7 +130,13 @@ impl Tree<'_> {
         }
         if self.header.totals.frozen > 0 {
             for file in Vec::from_iter(self.touched.events().filter_map(wanted_by)) {
-                self.unfreeze(Cause::Incoming(file));
+                let is_awaited = || {
+                    let record = self.view().record(file);
+                    record.incoming().next().is_some() && record.sealed_faces(file).is_empty()
+                };
+                if !self.view().frozen_for(Cause::Incoming(file)).is_empty() && !is_awaited() {
+                    self.unfreeze(Cause::Incoming(file));
+                }
                 self.unfreeze(Cause::Forgotten(file));
                 self.end_wait_for_revision(file);
             }
@@ -149,6 +156,11 @@ impl Tree<'_> {
         let mut forgotten = Vec::from_iter(awaiting.into_iter().flatten());
         forgotten.retain(|id| self.freeze(*id, &changed[id], Cause::Forgotten(*id)));
         forgotten.iter().for_each(|id| drop(changed.remove(id)));
+        for (id, heir) in self.replaced_early(&changed) {
+            if self.freeze(id, &changed[&id], Cause::Incoming(heir)) {
+                changed.remove(&id);
+            }
+        }
         self.freeze_files_renamed_over_frozen(&mut changed, &forgotten);
         changed
     }

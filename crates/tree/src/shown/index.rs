@@ -260,6 +260,8 @@ pub(crate) struct Touched {
     pub in_flux: BTreeSet<ObjectId>,
     pub forsaken: Vec<Forsaken>,
     pub stirred: Stirred,
+    /// See [`Tree::note_adopted`].
+    pub adopted: BTreeSet<ObjectId>,
     /// The two lists of drafts have none below these counts. Each entry would otherwise step over all that were sealed before it.
     pub draft_floors: [AtomicU64; 2],
 }

@@ -1,6 +1,7 @@
 //! What this site shows of the replicated objects. That depends on whose bytes are here and on local locks,
 //! so it may differ between sites, and between releases. What may not is in [`hawser_rules`].
 
+pub(crate) mod adopted;
 pub(crate) mod awaited;
 pub(crate) mod choice;
 pub(crate) mod companion;

@@ -302,7 +302,7 @@ fn a_site_shows_what_it_had_until_the_bytes_arrive() {
     Story::after(&[write("f", "old"), write("gone", "old too")])
         .at(SKARV, &[write("f", "new"), write("g", "added"), rm("gone"), mv("f", "renamed")])
         .step(Step::Talk(SKARV, TERNE))
-        .shows(TERNE, &["renamed=old"])
+        .shows(TERNE, &["f=old"])
         .meet(SKARV, TERNE)
         .shows(TERNE, &["renamed=new", "g=added"]);
 }

@@ -180,7 +180,8 @@ fn what_was_deleted_or_saved_over_is_not_opened_up_with_its_directory() {
     }
     let moved_out = opened_up(&[write("home/d/f", "clean"), mv("home/d/f", "f")]);
     let story = moved_out.step(Step::Wait(BERGEN, 5_000)).step(Step::Talk(BERGEN, SKARV));
-    assert!(story.0.shown(SKARV).find("f").is_some() && !is_secret_open_aboard(&story));
+    let is_shown = |path| story.0.shown(SKARV).find(path).is_some();
+    assert!(is_shown("home/d/f") && !is_shown("f") && !is_secret_open_aboard(&story));
 }
 
 #[test]

@@ -161,7 +161,7 @@ fn tamper(site: &mut Replica, name: &str) {
     let id = tree.view().lookup(Ino::ROOT, &Name::new(name).unwrap()).unwrap().seen.object;
     let mut object = tree.view().object(id).unwrap();
     object.branches[0].attrs.mode = 0o777;
-    tree.replace(id, Some(object), false);
+    tree.replace(id, Some(object), None, false);
     let (changes, _) = tree.finish();
     site.rows.apply(changes);
 }
@@ -296,7 +296,7 @@ fn objects_that_are_longer_than_a_message_are_sent_and_staged_in_slices() {
         let id = tree.view().lookup(Ino::ROOT, &Name::new(name).unwrap()).unwrap().seen.object;
         let mut object = tree.view().object(id).unwrap();
         object.branches[0].attrs.xattrs.insert(name.into(), vec![7; hawser_replica::MAX_MESSAGE_BYTES + 100]);
-        tree.replace(id, Some(object.clone()), false);
+        tree.replace(id, Some(object.clone()), None, false);
         let (changes, _) = tree.finish();
         source.rows.apply(changes);
         long.push(object);

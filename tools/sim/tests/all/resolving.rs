@@ -89,7 +89,8 @@ fn the_original_is_kept_although_another_sites_choice_of_a_copy_is_on_its_way() 
     let story =
         story.at(BERGEN, &[resolve("f (conflict from Lunde)", KeepCopy)]).step(Step::Talk(BERGEN, SKARV));
     let story = story.at(SKARV, &[resolve("f", KeepOriginal)]).shows(SKARV, &["f=skarv"]).settle();
-    story.shows(BERGEN, &["f=lunde", "f (conflict from Skarv)=skarv"]);
+    // Bergen has moved Terne's copy aside, which Skarv had not been shown when it deleted that.
+    story.shows(BERGEN, &["f=lunde", "f (conflict from Skarv)=skarv", "f (conflict from Terne)=terne"]);
 }
 
 #[test]

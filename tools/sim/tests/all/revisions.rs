@@ -42,17 +42,19 @@ fn an_edit_of_it_outlives_the_delete() {
 }
 
 #[test]
-fn it_gives_way_to_a_file_that_wants_its_name() {
-    hears(revised(), &[write("hull1.dwg", "")]).shows(SKARV, &["hull1.dwg="]);
+fn a_file_that_wants_its_name_waits_with_the_delete() {
+    let story = hears(revised(), &[write("hull1.dwg", "")]).shows(SKARV, &["hull1.dwg=one"]);
+    story.meet(SKARV, BERGEN).shows(SKARV, &["hull1.dwg=", "hull2.dwg=two"]);
 }
 
 #[test]
-fn a_folder_that_is_replaced_keeps_its_files_unless_it_would_take_the_new_ones_name() {
+fn a_folder_that_is_replaced_keeps_its_files_and_never_takes_the_new_ones_name() {
     let story = Story::after(&[mkdir("pkg"), write("pkg/manual", "old")]);
     let story = hears(story, &[mkdir("new"), write("new/manual", "new"), rm("pkg/manual"), rmdir("pkg")]);
     let story = hears(story, &[mv("new", "pkg")]).shows(SKARV, &["pkg/", "pkg/manual=old"]);
     assert_eq!(story.0.view(SKARV).conflicts(), []);
-    let story = hears(story, &[Act::Chmod("pkg".into(), 0o700)]).shows(SKARV, &["pkg/"]);
+    let story = hears(story, &[Act::Chmod("pkg".into(), 0o700)]);
+    let story = story.shows(SKARV, &["pkg/", "pkg (conflict from Bergen)/", "pkg (conflict from Bergen)/manual=old"]);
     story.settle().ends_with(&["pkg/", "pkg/manual=new"], &[]);
 }
 

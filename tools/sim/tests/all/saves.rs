@@ -626,11 +626,11 @@ fn backed_up_before_its_bytes_came(backup: &str) -> Story {
 #[test]
 fn a_file_that_has_become_a_backup_is_shown_until_its_bytes_come() {
     backed_up_before_its_bytes_came("f.bak")
-        .shows(SKARV, &["d/", "f.bak=own"])
+        .shows(SKARV, &["d/", "f=own"])
         .at(SKARV, &[write("f", "next")])
-        .shows(SKARV, &["d/", "f=next", "f.bak=own"])
+        .shows(SKARV, &["d/", "f=next"])
         .settle()
-        .ends_with(&["d/", "f=next", "f.bak=later"], &[]);
+        .ends_with(&["d/", "f=next", "f.bak=later"], &["edit-delete f: Bergen"]);
     backed_up_before_its_bytes_came("d/f.bak")
         .shows(SKARV, &["d/", "f=own"])
         .settle()
@@ -638,12 +638,12 @@ fn a_file_that_has_become_a_backup_is_shown_until_its_bytes_come() {
 }
 
 #[test]
-fn what_is_done_to_a_file_that_stands_in_for_its_backup_loses_nothing() {
+fn what_is_done_to_a_file_that_waits_for_its_backup_loses_nothing() {
     let after = |act: Act| backed_up_before_its_bytes_came("f.bak").at(SKARV, &[act]).settle();
-    after(rm("f.bak")).shows(BERGEN, &["d/", "f.bak=later"]);
-    after(write("f.bak", "edit")).shows(BERGEN, &["d/", "f=edit", "f.bak=later"]);
-    after(mv("f.bak", "g")).shows(BERGEN, &["d/", "g=later", "f.bak=later"]);
-    after(mv("f.bak", "f")).shows(BERGEN, &["d/", "f=later", "f.bak=later"]);
+    after(rm("f")).shows(BERGEN, &["d/", "f.bak=later"]);
+    after(write("f", "edit")).shows(BERGEN, &["d/", "f=edit", "f.bak=later"]);
+    after(mv("f", "g")).shows(BERGEN, &["d/", "g=later", "f.bak=later"]);
+    after(write("f.bak", "edit")).shows(BERGEN, &["d/", "f (conflict from Skarv).bak=edit", "f.bak=later"]);
 }
 
 /// Skarv's editor has moved the drawing from `from` to `to` and written a new one, and has not seen Terne's edit that followed it.
@@ -657,7 +657,7 @@ fn edit_has_followed(from: &str, to: &str, mover: usize) -> Story {
 fn an_edit_that_is_deleted_with_an_editors_backup_stays_in_sight_of_its_author() {
     let story = edit_has_followed("f.dwg", "old/f.dwg", SKARV).at(SKARV, &[rm("old/f.dwg")]);
     let story =
-        story.step(Step::Talk(SKARV, TERNE)).shows(TERNE, &["old/", "f (conflict from Terne).dwg=at sea"]);
+        story.step(Step::Talk(SKARV, TERNE)).shows(TERNE, &["old/", "old/f.dwg=at sea"]);
     story.settle().shows(BERGEN, &["old/", "f.dwg=ashore", "f (conflict from Terne).dwg=at sea"]);
 }
 

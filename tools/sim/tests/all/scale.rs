@@ -213,7 +213,7 @@ fn a_large_command_gives_the_same_on_many_threads_as_on_one_and_as_its_batches_d
 }
 
 #[test]
-fn a_file_stands_in_for_a_backup_that_came_earlier_among_a_thousand_incoming_files() {
+fn a_file_stays_for_a_backup_that_came_earlier_among_a_thousand_incoming_files() {
     let [mut site, mut primary, mut editor, mut mover] = [VICTIM, PRIMARY, LIAR, BYSTANDER].map(Replica::new);
     let call = |site: &mut Replica, call| {
         site.execute(&Command::Call { uid: 0, call }).unwrap();
@@ -250,5 +250,6 @@ fn a_file_stands_in_for_a_backup_that_came_earlier_among_a_thousand_incoming_fil
     // Even then the file holds its name for the primary's save, until that is to have another.
     call(&mut mover, rename("moved", "moved on"));
     site.trade(&mut mover);
-    assert_eq!(find(&site, "hull.bak").map(|it| it.body), Ok(Body::File(content("hull"))));
+    assert_eq!(find(&site, "moved on").map(|it| it.body), Ok(Body::File(content("hull"))));
+    assert!(find(&site, "hull.bak").is_err());
 }

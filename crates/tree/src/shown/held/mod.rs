@@ -246,11 +246,15 @@ impl Tree<'_> {
     }
 
     /// Admits up to `limit` entries, whatever they wait for. A state that is being adopted has no entries to keep in order with.
-    /// [`Self::admit`] must follow, with the objects that this returns.
+    /// Returns the same as [`Self::admit`].
     pub fn admit_regardless(&mut self, limit: usize) -> BTreeSet<ObjectId> {
         let rows = self.rows().scan(Table::Locked, ENTRY_ROW, ENTRY_ROW).take(limit);
         let entries = Vec::from_iter(rows.map(|(_, row)| decode_row(Table::Locked, &row)));
-        entries.into_iter().for_each(|held| self.let_through(held, &mut VecDeque::new()));
+        for held in entries {
+            let HeldEntry { steps, after, .. } = &held;
+            self.note_adopted(steps.iter().map(Step::seen).chain(after.versions.clone()).map(|seen| seen.object));
+            self.let_through(held, &mut VecDeque::new());
+        }
         std::mem::take(&mut self.touched.stirred.let_through)
     }
 
