@@ -1,6 +1,6 @@
 //! Adding to the logs. Nothing here checks an entry; see [`crate::ingest`].
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use hawser_model::{Action, Entry, EntryId, EntryRef, FleetChange, Lamport, ObjectId, Op, Origin, Sealed, Seen, codec};
 use hawser_tree::storage::{Key, Table};
@@ -414,11 +414,11 @@ impl Journal for WriterIfNeeded {
 
 impl Journal for Writer {
     fn append(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>) {
-        let mut parts = VecDeque::from_iter(std::mem::take(&mut self.parts).into_iter().chain([(uid, ops)]));
-        while let Some((uid, ops)) = parts.pop_front() {
-            let later = Vec::from_iter(parts.iter().flat_map(|(_, ops)| ops).filter_map(Op::made));
-            self.write_draft(tree, uid, ops, &later, parts.is_empty());
-        }
+        let parts = std::mem::take(&mut self.parts);
+        let all = parts.iter().flat_map(|(_, ops)| ops).chain(&ops).filter(|_| !parts.is_empty());
+        let made = Vec::from_iter(all.filter_map(Op::made));
+        parts.into_iter().for_each(|(uid, ops)| self.write_draft(tree, uid, ops, &made, false));
+        self.write_draft(tree, uid, ops, &made, true);
     }
 
     fn append_part(&mut self, _: &mut Tree, uid: u32, ops: Vec<Op>) {
@@ -427,15 +427,15 @@ impl Journal for Writer {
 }
 
 impl Writer {
-    /// The rest of the draft makes the `later` versions.
-    fn write_draft(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>, later: &[Seen], is_its_end: bool) {
+    /// If `ops` are only a part of a draft, all of that makes the versions `made`.
+    fn write_draft(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>, made: &[Seen], is_its_end: bool) {
         // Only huge extended attributes on dozens of files make a draft too large for other sites to take whole.
         let (mut entry, mut bytes) = (Vec::new(), 0);
         self.is_mid_draft = true;
         let ops = tree.view().with_word_on_forks(ops);
         for op in ops {
             if bytes >= MAX_ENTRY_BYTES {
-                self.write_in_order(tree, uid, std::mem::take(&mut entry), later);
+                self.write_in_order(tree, uid, std::mem::take(&mut entry), made);
                 bytes = 0;
             }
             bytes += codec::encode(&op).len();
@@ -443,12 +443,12 @@ impl Writer {
         }
         self.is_mid_draft = !is_its_end;
         if !entry.is_empty() {
-            self.write_in_order(tree, uid, entry, later);
+            self.write_in_order(tree, uid, entry, made);
         }
     }
 
     /// Logs `ops`, with what other sites are to show them after.
-    fn write_in_order(&mut self, tree: &mut Tree, uid: u32, mut ops: Vec<Op>, later: &[Seen]) {
+    fn write_in_order(&mut self, tree: &mut Tree, uid: u32, mut ops: Vec<Op>, made: &[Seen]) {
         let entry = EntryRef { lamport: Lamport(self.head.lamport.0 + 1), origin: tree.view().origin() };
         ops.extend(tree.word_on_order(entry, &ops, later));
         self.write(tree, uid, ops, None);

@@ -37,7 +37,7 @@ enum Arguments {
     Replay {
         /// A failure as `run` printed it.
         file: PathBuf,
-        /// First prints each step, and what it changes at any site.
+        /// First prints each step, the entries that it logs, and what it changes at any site.
         #[arg(long)]
         trace: bool,
     },
@@ -93,9 +93,14 @@ fn main() -> anyhow::Result<ExitCode> {
 /// Stops after the step that breaks a promise.
 fn print_steps(history: &History) -> anyhow::Result<()> {
     let (mut world, mut last) = (World::new(history.setup)?, vec![Vec::new(); history.setup.sites]);
+    let mut logged = std::collections::HashSet::<_>::from_iter(world.entries().map(|entry| entry.id));
     for step in history.steps.iter().chain([&Step::Settle]) {
         println!("{step:?}");
         let outcome = world.step(step);
+        for entry in world.entries().filter(|entry| logged.insert(entry.id)) {
+            println!("    entry {} at {}", entry.id, entry.lamport.0);
+            entry.ops.iter().for_each(|op| println!("        {} {:?}", op.seen.version, op.action));
+        }
         for (site, last) in last.iter_mut().enumerate() {
             let line = |it: &Node| {
                 format!("{}{} {} {:?}", it.path, describe(&it.item.body), it.item.ino.0, it.members)

@@ -12,8 +12,8 @@ use crate::{Tree, View};
 
 impl Tree<'_> {
     /// The last operation of this site's next entry, if it needs one. `ops` are the others, which have yet to be applied.
-    /// If they are only a part of a draft, the rest makes the `later` versions.
-    pub fn word_on_order(&mut self, entry: EntryRef, ops: &[Op], later: &[Seen]) -> Option<Op> {
+    /// If they are only a part of a draft, all of that makes the versions `made`.
+    pub fn word_on_order(&mut self, entry: EntryRef, ops: &[Op], made: &[Seen]) -> Option<Op> {
         let steps = Vec::from_iter(ops.iter().filter_map(Step::of));
         if steps.is_empty() || self.view().level() < Level::ARRIVALS {
             return None;
@@ -25,7 +25,7 @@ impl Tree<'_> {
         let left = Step::lasting(&steps).into_iter().filter_map(Step::left).cloned().chain(std::mem::take(&mut units.relatives));
         let mut versions = BTreeSet::from_iter(left.flat_map(|place| view.versions_at(&place)));
         versions.extend(ops.iter().filter(|op| op.action == Action::Keep).map(|op| op.seen));
-        versions.extend(later);
+        versions.extend(made);
         self.note_newcomers(entry, ops);
         versions.extend(self.revisions_of(ops));
         for step in &steps {

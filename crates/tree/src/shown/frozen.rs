@@ -132,7 +132,7 @@ impl Tree<'_> {
             for file in Vec::from_iter(self.touched.events().filter_map(wanted_by)) {
                 let is_awaited = || {
                     let record = self.view().record(file);
-                    record.incoming().next().is_some() && record.sealed_faces(file).is_empty()
+                    (record.incoming().next().is_some() || record.is_held_back()) && record.sealed_faces(file).is_empty()
                 };
                 if !self.view().frozen_for(Cause::Incoming(file)).is_empty() && !is_awaited() {
                     self.unfreeze(Cause::Incoming(file));
@@ -348,18 +348,17 @@ impl View<'_> {
 
     /// Whether one of the faces that an object had is of a forgotten version, and what follows it has yet to land.
     fn awaits_successor(&self, id: ObjectId, was: &[Face]) -> bool {
-        if was.is_empty() || self.header.totals.incoming_files == 0 {
+        if was.is_empty() || self.header.totals.incoming_files + self.header.totals.held_entries == 0 {
             return false;
         }
         let record = self.record(id);
-        let Some(object) = record.object.as_ref().filter(|_| record.incoming().next().is_some()) else {
-            return false;
-        };
+        let Some(object) = record.admitted_object() else { return false };
         let is = record.faces(id);
         let is_blank = |line: VersionId| is.iter().all(|face| face.line != line);
+        let mut coming = object.branches.iter().filter(|it| it.removal().is_none() && !it.is_missing());
         // Which branch it was on is forgotten with it, so any may be the one that follows it.
         was.iter().any(|old| self.find(object, old.seen).is_none())
-            && record.incoming().any(|branch| is_blank(branch.fork.map_or(id.0, |(first, _)| first)))
+            && coming.any(|branch| is_blank(branch.fork.map_or(id.0, |(first, _)| first)))
     }
 
     /// The locked files for whose sake an object is kept as it is shown: itself, or its database.

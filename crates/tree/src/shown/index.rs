@@ -115,6 +115,7 @@ impl Tree<'_> {
             || is_missing && (&old.object, &old.landed) != (&new.object, &new.landed)
             || !old.incoming().map(wanted).eq(new.incoming().map(wanted))
             || !old.owed_fallbacks().eq(new.owed_fallbacks())
+            || self.header.totals.frozen > 0 && old.is_held_back() && (&old.admitted, &old.landed) != (&new.admitted, &new.landed)
             || !old.lacking_pins().eq(new.lacking_pins())
         {
             self.touched.add(Event::Wants(id));

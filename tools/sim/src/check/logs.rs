@@ -178,6 +178,11 @@ impl Archive {
         (self.may_fork, self.has_forked) = (false, false);
     }
 
+    /// All that some site holds.
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.values()
+    }
+
     /// One that some site holds.
     pub fn entry(&self, id: EntryId) -> &Entry {
         &self.entries[&id]

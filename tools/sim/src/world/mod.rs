@@ -128,6 +128,11 @@ impl World {
         View::new(self.rows(site))
     }
 
+    /// The entries that any site holds.
+    pub fn entries(&self) -> impl Iterator<Item = &hawser_model::Entry> {
+        self.archive.entries()
+    }
+
     /// What has happened so far.
     pub fn into_tally(mut self) -> Tally {
         self.tally_rules();

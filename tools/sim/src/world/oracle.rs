@@ -242,9 +242,11 @@ impl Site {
     }
 }
 
-/// The incoming versions of objects that are shown in forgotten ones.
+/// The incoming versions of objects that are shown in forgotten ones, and those that their held entries wait for.
 pub(super) fn held_back(view: &View) -> Vec<Seen> {
     let awaited = Vec::from_iter(view.frozen().into_iter().filter_map(|frozen| frozen.awaited));
     let is_awaited = |seen: &Seen| view.shows_forgotten(seen.object) || awaited.contains(&seen.object);
-    view.wants(None).map(|want| want.seen).filter(is_awaited).collect()
+    let held = view.held().filter(|held| held.objects.iter().any(|id| view.shows_forgotten(*id) || awaited.contains(id)));
+    let for_entries = view.awaited_by(held.map(|held| held.entry)).map(|want| want.seen);
+    BTreeSet::from_iter(view.wants(None).map(|want| want.seen).filter(is_awaited).chain(for_entries)).into_iter().collect()
 }

@@ -180,8 +180,7 @@ fn what_was_deleted_or_saved_over_is_not_opened_up_with_its_directory() {
     }
     let moved_out = opened_up(&[write("home/d/f", "clean"), mv("home/d/f", "f")]);
     let story = moved_out.step(Step::Wait(BERGEN, 5_000)).step(Step::Talk(BERGEN, SKARV));
-    let is_shown = |path| story.0.shown(SKARV).find(path).is_some();
-    assert!(is_shown("home/d/f") && !is_shown("f") && !is_secret_open_aboard(&story));
+    story.shows(SKARV, &["home/", "home/d/", "home/d/f=secret"]);
 }
 
 #[test]

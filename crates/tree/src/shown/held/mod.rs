@@ -28,6 +28,7 @@ mod watch;
 use std::collections::{BTreeSet, VecDeque};
 
 use hawser_model::{Action, After, Entry, EntryRef, Lamport, Level, ObjectId, Op, Place, Seen, SiteId};
+use hawser_rules::Dismissal;
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{Key, Table, decode_row, load};
@@ -187,11 +188,13 @@ impl View<'_> {
         rows.into_iter().flatten().map(|(_, row)| decode_row(Table::Locked, &row))
     }
 
-    /// For a delete, which remembers only the site of its entry.
-    pub(crate) fn held_at(&self, site: SiteId, lamport: Lamport) -> Option<EntryRef> {
-        let prefix = site_prefix(site).number(lamport.0);
-        let (_, row) = self.rows.scan(Table::Locked, prefix.as_ref(), prefix.as_ref()).next()?;
-        Some(decode_row::<HeldEntry>(Table::Locked, &row).at)
+    /// The entry that has made `delete` of the object `id`, if that is held. Two lives of a site may have used its timestamp.
+    fn held_delete(&self, id: ObjectId, delete: Dismissal) -> Option<EntryRef> {
+        let prefix = site_prefix(delete.by.site).number(delete.lamport.0);
+        let rows = self.rows.scan(Table::Locked, prefix.as_ref(), prefix.as_ref());
+        let removes_it = |step: &Step| matches!(step, Step::Removes(seen, _) if seen.object == id);
+        let mut entries = rows.map(|(_, row)| decode_row::<HeldEntry>(Table::Locked, &row));
+        entries.find(|held| held.steps.iter().any(removes_it)).map(|held| held.at)
     }
 
     fn is_plainly_there(&self, seen: Seen) -> bool {

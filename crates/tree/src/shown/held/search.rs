@@ -96,7 +96,7 @@ impl View<'_> {
                 return None;
             }
             if let Some(delete) = it.dismissed.filter(|delete| is_later(delete.depth)) {
-                ways.push(self.held_at(delete.by.site, delete.lamport)?);
+                ways.push(self.held_delete(seen.object, delete)?);
             }
         }
         ways.sort_by_key(|way| std::cmp::Reverse(*way));
