@@ -450,7 +450,7 @@ impl Writer {
     /// Logs `ops`, with what other sites are to show them after.
     fn write_in_order(&mut self, tree: &mut Tree, uid: u32, mut ops: Vec<Op>, made: &[Seen]) {
         let entry = EntryRef { lamport: Lamport(self.head.lamport.0 + 1), origin: tree.view().origin() };
-        ops.extend(tree.word_on_order(entry, &ops, later));
+        ops.extend(tree.word_on_order(entry, &ops, made));
         self.write(tree, uid, ops, None);
     }
 }
