@@ -16,6 +16,7 @@ mod local;
 mod measure;
 mod month;
 mod mount;
+mod moved_over;
 mod replay;
 mod sequential;
 mod size;
@@ -80,6 +81,8 @@ enum Benchmark {
     Replay(replay::Arguments),
     /// Moves a directory of half a million files, while a vessel that is cut off works inside it.
     BigMove(big_move::Arguments),
+    /// Saves aboard, while 100,000 files that shore has moved over others are on their way.
+    MovedOver(moved_over::Arguments),
     /// A large file written and read through a mount, against the bare disk, and the memory that takes.
     Sequential(sequential::Arguments),
     /// The content store alone, with millions of blobs: opening after a kill, lookups and reclaiming.
@@ -138,6 +141,7 @@ fn main() -> anyhow::Result<()> {
         Benchmark::Local(arguments) => local::run(&run, &arguments),
         Benchmark::Mount(arguments) => mount::run(&run, &arguments),
         Benchmark::Failover(arguments) => failover::run(&run, &arguments),
+        Benchmark::MovedOver(arguments) => moved_over::run(&run, &arguments),
         Benchmark::BigMove(arguments) => big_move::run(&run, &arguments),
         Benchmark::Replay(arguments) => replay::run(&run, &arguments),
         Benchmark::Sequential(arguments) => sequential::run(&run, &arguments),
