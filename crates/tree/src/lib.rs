@@ -53,6 +53,7 @@ pub use shown::depth::MAX_DEPTH;
 pub use shown::frozen::Frozen;
 pub use shown::held::Held;
 pub use shown::lock_name::is_lock_name;
+pub use shown::record::Admitted;
 pub use tree::Tree;
 pub use view::wards::{Amount, Ward, WardCount};
 pub use view::{

@@ -199,15 +199,17 @@ impl Replay {
         moves.finish(tree);
         let mut work: Vec<_> = work.into_iter().filter(|(_, work)| work.changed).collect();
         work.sort_by_cached_key(|(id, _)| *id);
-        for (id, mut work) in work {
+        let admitted = Vec::from_iter(work.iter_mut().map(|(id, work)| {
             assert!(!work.stale, "{id} has not been folded");
+            work.take_admitted(tree, *id).map(|object| tree.view().admitted_as(*id, object))
+        }));
+        for ((id, work), admitted) in work.into_iter().zip(admitted) {
             if work.had_base || work.base.is_some() {
                 let after = work.base.iter().flat_map(|base| &base.object).any(Object::has_forked);
                 let forked = Forked { before: work.had_base, after };
                 tree.txn().set_object_row(Table::Bases, id, work.base.as_ref(), forked);
             }
             sum.add(Addend::object(id, work.committed().filter(|_| work.is_committed)));
-            let admitted = work.take_admitted(tree, id);
             tree.replace(id, work.shown, admitted, work.base.is_some());
         }
         sum

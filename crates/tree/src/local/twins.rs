@@ -53,7 +53,7 @@ impl View<'_> {
     /// Where the log has a file that was `before` at `place` only to stay beside another, if it is no less private there.
     /// Its save must be guarded there, or the guard would bring it to the other's directory for good.
     pub(super) fn place_of_twin(&self, before: &Face, place: &Place) -> Option<Place> {
-        let Branch { place: own, arrival, .. } = self.branch_of(before.seen)?;
+        let Branch { place: own, arrival, .. } = self.admitted_branch_of(before.seen)?;
         let has_stayed = (arrival.lamport, arrival.origin) == (before.arrival.lamport, before.arrival.origin);
         let is_twin = has_stayed && before.place == *place && own.parent != place.parent;
         (is_twin && self.barriers(place.parent).is_subset(&self.barriers(own.parent))).then_some(own)

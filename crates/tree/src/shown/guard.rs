@@ -119,7 +119,7 @@ impl View<'_> {
 
     /// The barriers that work in a version's branch is known to rely on, if the log has it in `directory`.
     fn relied_on(&self, seen: Seen, directory: ObjectId) -> Barriers {
-        let branch = self.branch_of(seen).filter(|branch| branch.place.parent == directory);
+        let branch = self.admitted_branch_of(seen).filter(|branch| branch.place.parent == directory);
         branch.map(|branch| branch.guarding.relied_on).unwrap_or_default()
     }
 
@@ -133,7 +133,7 @@ impl View<'_> {
     pub(crate) fn guard_for_save(&self, basis: Seen, place: &Place, changes_access: bool) -> Option<Action> {
         let entered = Some(self.barriers_needed(place.parent)).filter(|barriers| !barriers.is_empty())?;
         let left = self.relied_on(basis, place.parent);
-        let since = self.branch_of(basis).map_or(Lamport(0), |branch| branch.arrival.lamport);
+        let since = self.admitted_branch_of(basis).map_or(Lamport(0), |branch| branch.arrival.lamport);
         let (object, is_tentative) = self.object_and_status(basis.object);
         let is_settled = !is_tentative
             && object.is_some_and(|it| it.branches.iter().any(|it| it.head.id == basis.version));
@@ -149,7 +149,7 @@ impl View<'_> {
         let Action::Move { to, passage, .. } = moved else { return None };
         let is_new = !passage.entered.is_subset(&passage.left)
             && !self.barriers_needed(to.parent).is_subset(&passage.left);
-        let since = self.branch_of(seen).filter(|_| is_new)?.arrival.lamport;
+        let since = self.admitted_branch_of(seen).filter(|_| is_new)?.arrival.lamport;
         Some(Action::Guard { place: to.clone(), since, passage: passage.clone() })
     }
 

@@ -61,11 +61,11 @@ pub(crate) struct Record {
 
 /// An object without the moves and removals that are held.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Admitted {
+pub struct Admitted {
     /// It has the same versions on the same branches.
-    pub object: Object,
+    pub(crate) object: Object,
     /// The barriers that it has been shown behind since then.
-    pub behind: Barriers,
+    pub(crate) behind: Barriers,
 }
 
 /// What tells the temporary file of a save from a document.

@@ -28,11 +28,11 @@ mod watch;
 use std::collections::{BTreeSet, VecDeque};
 
 use hawser_model::{Action, After, Entry, EntryRef, Lamport, Level, ObjectId, Op, Place, Seen, SiteId};
-use hawser_rules::Dismissal;
+use hawser_rules::{Branch, Dismissal};
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{Key, Table, decode_row, load};
-use crate::{Tree, View};
+use crate::{Admitted, Object, Tree, View};
 pub use report::Held;
 use watch::{Blocker, Due};
 
@@ -175,6 +175,22 @@ impl View<'_> {
         let Some(object) = record.admitted_object() else { return true };
         let position = self.find(object, seen).map(|found| found.position());
         position.is_none_or(|position| record.has_admitted(position) || object.is_dismissed(position))
+    }
+
+    /// The branch that a version is on, without the moves and removals that are held. Users here act on that.
+    pub fn admitted_branch_of(&self, seen: Seen) -> Option<Branch> {
+        let record = self.decoded(seen.object);
+        let object = record.admitted_object()?;
+        Some(object.branches[self.find(object, seen)?.branch].clone())
+    }
+
+    /// What [`Tree::replace`] takes to show `id` as `object`. Call it before any object is replaced, since
+    /// directories may be inside each other until all have been.
+    pub fn admitted_as(&self, id: ObjectId, object: Object) -> Admitted {
+        let old = self.decoded(id);
+        let mut behind = old.admitted.as_ref().map(|it| it.behind.clone()).unwrap_or_default();
+        behind.extend(old.shown().iter().flat_map(|face| self.barriers(face.place.parent)));
+        Admitted { object, behind }
     }
 
     fn held_entry(&self, at: EntryRef) -> Option<HeldEntry> {
