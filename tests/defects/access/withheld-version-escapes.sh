@@ -8,13 +8,16 @@
 # Remedy: bytes that go on as another version are closed to all but their owner, as `restore` does it.
 . "$(dirname "$0")/../lib.sh"
 
-up <<TOML
+# From level 5 on such moves wait for their bytes. So the last release founds the fleet, and the level stays.
+must cp "${HAWSER_LAST:-$(dirname "$0")/../../../target/old/0ec16ca0}" "$T/last"
+up --hawser "$T/last" <<TOML
 [[site]]
 name = "bergen"
 [[site]]
 name = "skarv"
 link = { rate_mbit = 0.5, round_trip_ms = 50 }
 TOML
+for node in bergen-1 skarv-1; do must lab install $node "$(realpath "$HAWSER")"; must lab stop $node; must lab start $node; done
 B=$(mnt bergen-1) S=$(mnt skarv-1)
 must install -d -o 7001 -g 7001 -m 700 "$B/closed"
 must install -d -m 777 "$B/shared"
