@@ -18,6 +18,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Two members of a group make the same folder](group-folders.md)
 - [Keeping the old revision until the new is here](revisions.md)
 - [Appending at two sites](appending-at-two-sites.md)
+- [An attribute holds a set of values](sets-of-values.md)
 - [A save claims its name; it does not move the other versions away](claims.md)
 - [Drafts: how a save by replacement becomes one version](drafts.md)
 - [Which renames are saves](identity.md)
@@ -28,6 +29,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Saves whose file is no longer shown](saves-without-a-file.md)
 - [A limit on depth](depth.md)
 - [Merging large folders without stopping the site](large-merges.md)
+- [Renames that hold whole, and backups that are new files](whole-renames.md)
 - [Names: case, length, and the bare mount point](names.md)
 
 ## Logs and sites
@@ -44,6 +46,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Seeding a site](seeding.md)
 - [Bundles](bundles.md)
 - [Backups](backups.md)
+- [Where a backup goes, and pruning](backup-places.md)
 - [Who may speak for a site](trust.md)
 - [What a thief's entries may do](void-entries.md)
 - [Formats that only grow](formats.md)
@@ -133,6 +136,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Import and restore carry a thing over exactly, or say so](import-and-restore.md)
 - [Importing from a directory that others can change](import-walk.md)
 - [Following a server that stays in use](mirror.md)
+- [Commands that check their result](checked-commands.md)
 - [Serving the mount through NFS](nfs.md)
 - [The console](console.md)
 - [The console's key, and who else can hold its port](console-key.md)
@@ -152,6 +156,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Shaping links in user space](lab-shaping.md)
 - [What the lab's links lacked](lab-links.md)
 - [A fresh machine](fresh-machine.md)
+- [Room is granted at the write](grants.md)
 - [Where the tests' time went](test-time.md)
 - [What new testers found](testers.md)
 - [Reading the architecture as a newcomer](reading-the-architecture.md)

@@ -595,8 +595,37 @@ By an independent reading of each diff, and of the net change since 2057609f. No
 
 `open-log-lost-on-clean-stop` now signals its logger only if that still runs. Its workload and check are unchanged. **No verdict.**
 
-## With the proof of bytes
+## Sets of values
+## Room is granted at the write
+
+Each **awaits a verdict**. All needed a save that is refused after its writes were accepted, which [no longer happens](grants.md).
+
+| Test | Demanded | Demands now |
+|---|---|---|
+| `full-lone-node-refuses-a-logs-rotation` | A refused `sync` of the log shows that the disk is full | A refused save of another file shows it. The verdict is the same |
+| `dated-name-is-replaced-by-unsaved-file`, `unsaved-file-takes-young-files-name`, `refused-temporary-takes-vacated-name` | The rename is refused | Rename and close succeed, the name has all the bytes, and the disk is still full |
+| `slow-transaction-is-refused-on-full-site` | One commit is kept in memory, and the second refused | Both are refused as "disk is full", and the database is sound without them |
+| `stop-loses-commits-that-wait-for-room` | The commit is confirmed, and survives | The database has exactly the commits that were confirmed. A refusal must be for room. Which happens depends on whether the node has heard of the full disks |
+| `spool-files-fill-the-disk` | A third user's save pushes the spool out, against P32. It was a known failure | That save gets `ENOSPC`, and works after `retention --release` |
+| `an_open_after_a_refused_close_finds_the_last_saved_version`, `a_close_that_was_refused_is_not_saved_by_the_release` | The write succeeds, and the close fails | Both fail. The second writes up to 4 MiB, and not 1, to outrun the grant. The verdicts are the same |
+| `a_handle_that_read_a_refused_save_cannot_patch_what_is_there_instead` | All 4 MiB are accepted, read, and refused at the sync | The first MiB is written before the disks fill, and read. The rest and the sync are refused. The verdict is the same |
+| `commits_that_a_full_site_cannot_save_yet_are_kept_and_no_node_reads_without_them`, now `commits_that_a_full_site_could_not_save_are_refused_and_every_node_agrees` | The commit is kept in memory, and locks other nodes out | It is refused. After a kill of its node, every node and site has just the confirmed commit |
+
 
 | Test | Change | Verdict |
-|---|---|---|
+| `merged-file-regains-removed-attribute-by-other-ways` | The same story. It demanded that removing a merged file's `user.common` end both sites' values, of which only one could be read. It now demands exactly one copy, with the other value | Awaits a verdict |
+| The reference model | It merges attributes with the product's `merge_xattrs`, where it had its own "greater value". The unit tests of `xattr_values.rs` check that function on all small sets | Awaits a verdict |
+
+## Changes that came with checked commands
+
+| `previous-versions` | It demanded that a vessel's past show a state of the office that the vessel never had. The story is the same. The vessel's past must now be empty for that second, and it must get the old bytes by `restore --at --to`, which must fail while the link is cut. The browsing, read-only and Samba checks on that second are made at the office. `EIO` for a read in `.hawser/past` whose bytes are out of reach is no longer played | Awaits a verdict |
+| `restore-since-goes-by-arrival` | It steps the office's clock to stand for two hours that pass. A running node now knows that they have not, so the office is restarted before the last restore. The verdicts are the same | Awaits a verdict |
+| `mirror.rs`, the random rounds | Each round also demands that a dry run counts as the pass does | Awaits a verdict |
+| Twelve stories, `answers.rs` and `people.rs`, which run `resolve PATH` to discard a side | Each runs `hawser conflicts` first, since a path that has not been listed is now refused. Nothing else changes | Awaits a verdict |
+
+## With the proof of bytes
+
 | `mirror-takes-lost-file-for-deleted`, `mirror-takes-dismissed-loss-for-delete`, `mirror-brings-lost-file-back-in-the-open`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence` | They need a save that is lost whole, and got it from one bad sector, which was a bug. The pack now loses all from that sector on. Stories and verdicts are unchanged | Awaits a verdict |
+| `retiring-is-refused-for-versions-site-never-had`, `retiring-is-refused-for-what-third-site-gave-up` | They demanded the guess that an absent site lacks what a full disk has given up, which is K17. With the same story they now demand a refusal that names exactly those versions, and that `--lose-history` then works. The controls still demand a retirement with no flag | Awaits a verdict |
+| Five assertions in `content/tests/store/recovery.rs` | They ask `prove` where they asked `find_damage_in`, and expect the same | Awaits a verdict |
+| `new-disk-in-site-of-two-never-catches-up` | It ended at the advice to recover. It now follows that, and goes on to its verdict | Awaits a verdict |

@@ -166,8 +166,13 @@ impl Entry {
             | Action::SavedBy(_)
             | Action::Backdate { .. }
             | Action::Heir(_)
+            | Action::RestoredAs(_)
             | Action::CopiedBack
             | Action::OnFork(_)
+            | Action::Replace { .. }
+            | Action::PutBack { .. }
+            | Action::Respell { .. }
+            | Action::RenamedFrom(_)
             | Action::NoteLoss { .. }
             | Action::Stored
             | Action::Dropped

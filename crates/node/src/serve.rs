@@ -58,14 +58,18 @@ pub(crate) struct Node {
     pub(crate) fs: OnceLock<FileSystem>,
     /// The directory beneath the mount, once it is mounted.
     pub(crate) covered: OnceLock<Arc<hawser_fs::Covered>>,
+    /// Set once it is mounted.
+    pub(crate) vitals: OnceLock<crate::vitals::Vitals>,
     pub(crate) data: PathBuf,
     pub(crate) console: Option<Arc<Console>>,
+    pub(crate) backups: crate::backups::Backups,
     pub(crate) conflicts: ConflictCount,
     pub(crate) listed_conflicts: crate::conflicts::Listed,
     pub(crate) summaries: crate::summaries::Summaries,
     /// What is on the disk of them.
     pub(crate) surroundings: parking_lot::Mutex<Option<neighbours::Surroundings>>,
     pub(crate) bursts: parking_lot::Mutex<Vec<hawser_past::Burst>>,
+    pub(crate) clock: parking_lot::Mutex<crate::clock::Clock>,
     pub(crate) lag: parking_lot::Mutex<crate::lag::Lag>,
     pub(crate) last_contacts: parking_lot::Mutex<crate::peers::LastContacts>,
     /// The [confined](hawser_trust::Credentials::confine) tokens that it has issued and that are still unused.
@@ -215,8 +219,10 @@ impl Node {
             net: net.clone(),
             fs: OnceLock::new(),
             covered: OnceLock::new(),
+            vitals: OnceLock::new(),
             confined_tokens: Default::default(),
             unfinished: Default::default(),
+            backups: crate::backups::Backups::open(home.dir()),
             data: home.dir().into(),
             console: options.console.clone(),
             conflicts: ConflictCount::default(),
@@ -224,6 +230,7 @@ impl Node {
             bursts: Default::default(),
             summaries,
             listed_conflicts: Default::default(),
+            clock: Default::default(),
             lag: Default::default(),
             last_contacts: Default::default(),
             last_saves: Default::default(),
@@ -272,6 +279,10 @@ impl Node {
             Err(error) => return error.into(),
         };
         self.covered.get_or_init(|| mounted.covered());
+        match crate::vitals::Vitals::start(home.dir(), Arc::downgrade(&gate)) {
+            Ok(vitals) => self.vitals.get_or_init(|| vitals),
+            Err(error) => return Error::Refused(format!("cannot start a thread: {error}")),
+        };
         let serve = async {
             self.site.ready().await;
             let departures = self.site.departures();
@@ -330,6 +341,7 @@ impl Node {
         });
         let node = self.clone();
         tasks.spawn(async move { node.watch_for_bursts().await });
+        tasks.spawn(crate::clock::watch(self.clone()));
         let wan = self.wan.clone();
         tasks.spawn_on(async move { wan.run().await }, &hawser_net::bulk::runtime());
         self.serving.store(true, Ordering::Release);

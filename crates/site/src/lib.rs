@@ -24,6 +24,7 @@ mod log_thread;
 mod machine;
 mod order;
 mod outcome;
+mod planted;
 mod poison;
 mod reclaim;
 mod releases;
@@ -53,8 +54,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use bytes::{
-    BytesError, Cargo, Damage, Departure, FullDisk, RoomSearch, Scrub, Scrubbed, SitePin, blocking,
-    holds_sound,
+    BytesError, Cargo, Damage, Departure, FullDisk, Grant, OnFullDisk, Reclaim, RoomSearch, Scrub, Scrubbed,
+    SitePin, blocking,
 };
 pub use census::{Breakdown, Growing, OverQuota, Quota, Sums};
 pub use changes::{Applied, Cache, Change, Changes};
@@ -62,6 +63,7 @@ pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
 pub use locks::{Family, Fence, Holder, Lock, LostLock, Mode};
 pub use order::Found;
 use order::{Answer, Order, Stamped};
+pub use planted::with_planted_fault;
 pub use poison::{POISON_DIR, Poison, Sort};
 pub use releases::UnknownLevel;
 pub use seed::{disown, found_on_backup, found_on_seed};

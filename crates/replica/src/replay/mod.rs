@@ -132,6 +132,9 @@ impl Replay {
             work.follow(tree, op, context, work.base.is_none());
         }
         let step = self.apply(tree, Layer::Committed, op, context)?;
+        if let (Action::Replace { replaced, .. }, Outcome::ReplaceMetMove) = (&op.action, step.outcome) {
+            tree.note_skipped_replacement(*replaced, context.arrival);
+        }
         let work = self.work.get_mut(&id).expect("just read");
         let is_move = work.is_moved_by(op);
         match &mut work.base {

@@ -260,6 +260,8 @@ pub(crate) struct Touched {
     /// Objects that it has stored, which may have been shown, and which were or are [in flux](Record::is_in_flux).
     pub in_flux: BTreeSet<ObjectId>,
     pub forsaken: Vec<Forsaken>,
+    /// See [`Tree::note_skipped_replacement`].
+    pub replaced_in_vain: Vec<(hawser_model::Seen, crate::Arrival)>,
     pub stirred: Stirred,
     /// See [`Tree::note_adopted`].
     pub adopted: BTreeSet<ObjectId>,
@@ -330,6 +332,7 @@ impl Touched {
         self.events.extend(part.events);
         self.in_flux.extend(part.in_flux);
         self.forsaken.extend(part.forsaken);
+        self.replaced_in_vain.extend(part.replaced_in_vain);
         self.stirred.absorb(part.stirred);
         self.conflicts |= part.conflicts;
         self.awaited.absorb(part.awaited);
