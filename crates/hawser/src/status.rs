@@ -209,7 +209,11 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
             report.next_level.map(|next| format!("; every site knows {next}, so see `hawser raise-level`"));
         writeln!(out, "Release    {release}, at level {level}{}", next.unwrap_or_default())?;
         if level < Level::ARRIVALS.0 {
-            writeln!(out, "           below {}, moves and deletes show ahead of the bytes that go with them", Level::ARRIVALS)?;
+            writeln!(
+                out,
+                "           below {}, moves and deletes show ahead of the bytes that go with them",
+                Level::ARRIVALS
+            )?;
         }
     }
 

@@ -24,8 +24,11 @@ pub(crate) fn unit(Args { path, off }: Args) -> Result<()> {
     ensure!(is_directory, "{name} is not a directory\nhint: mark the folder that holds all the parts");
     let is_in_mount = matches!(hawser_fs::locate(&path.canonicalize()?), Ok(Some(_)));
     ensure!(is_in_mount, "{name} is not inside a Hawser mount\nhint: see whether its node is serving");
-    let changed =
-        if off { removexattr(&path, UNIT_XATTR) } else { setxattr(&path, UNIT_XATTR, b"1", XattrFlags::empty()) };
+    let changed = if off {
+        removexattr(&path, UNIT_XATTR)
+    } else {
+        setxattr(&path, UNIT_XATTR, b"1", XattrFlags::empty())
+    };
     match changed {
         Ok(()) | Err(Errno::NODATA) => {}
         Err(Errno::PERM | Errno::ACCESS) => bail!("only the owner of {name} and root may change its mark"),
@@ -33,7 +36,9 @@ pub(crate) fn unit(Args { path, off }: Args) -> Result<()> {
     }
     match off {
         true => say!("{name} is not marked as a unit."),
-        false => say!("{name} is a unit. Other sites show what is changed in it from now on in the same order."),
+        false => {
+            say!("{name} is a unit. Other sites show what is changed in it from now on in the same order.")
+        }
     }
     Ok(())
 }

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Action, After, Body, Content, EntryId, FleetChange, Lamport, MAX_BARRIERS, MAX_SYMLINK_BYTES,
-    ObjectId, Op, Origin, Time, VersionId,
+    AccessChange, Action, After, Body, Content, EntryId, FleetChange, Lamport, MAX_BARRIERS,
+    MAX_SYMLINK_BYTES, ObjectId, Op, Origin, Time, VersionId,
 };
 
 /// The most operations in one entry.

@@ -5,8 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Added, After, AttrChange, Attrs, Barriers, Body, Lamport, Name, ObjectId, Passage, Seen, SiteId,
-    Time, VersionId,
+    AccessChange, Added, After, AttrChange, Attrs, Barriers, Body, Lamport, Name, ObjectId, Passage, Seen,
+    SiteId, Time, VersionId,
 };
 
 /// Where an object wants to be. Several may want one place; the names shown are derived from that.

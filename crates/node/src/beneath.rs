@@ -98,13 +98,14 @@ impl Node {
             });
         }
         let mut met = HashSet::new();
-        let all_held = within_limit(view.held().flat_map(|held| held.objects).filter(|id| met.insert(*id)), |id| {
-            // One whose own bytes are late has been counted.
-            if view.is_held_back(id) && view.wants_of(id).is_empty() {
-                let child = view.places_of(id).into_iter().find_map(|place| climber.child_above(place));
-                count(child, &|it| it.incoming_files += 1);
-            }
-        });
+        let all_held =
+            within_limit(view.held().flat_map(|held| held.objects).filter(|id| met.insert(*id)), |id| {
+                // One whose own bytes are late has been counted.
+                if view.is_held_back(id) && view.wants_of(id).is_empty() {
+                    let child = view.places_of(id).into_iter().find_map(|place| climber.child_above(place));
+                    count(child, &|it| it.incoming_files += 1);
+                }
+            });
         let mut conflicts = self.conflicts.by_directory(caller, &view);
         let own_conflicts = conflicts.remove(&dir).unwrap_or(0);
         for (inner, conflicts) in conflicts {

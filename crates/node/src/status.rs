@@ -47,7 +47,9 @@ impl Node {
             incoming_bytes: frozen.iter().fold(totals.incoming_bytes, |sum, it| sum.saturating_add(it.bytes)),
             incoming_files: totals.incoming_files + frozen.len() as u64,
             held_changes: totals.held_entries,
-            waits_for: block_in_place(|| arrivals::awaited(caller, &view, view.held().take(1).map(|it| it.entry))),
+            waits_for: block_in_place(|| {
+                arrivals::awaited(caller, &view, view.held().take(1).map(|it| it.entry))
+            }),
             outgoing_bytes: totals.outgoing_bytes,
             open_conflicts: block_in_place(|| self.conflicts.by_directory(caller, &view).values().sum()),
             tree_digest: totals.digest.to_string(),

@@ -19,16 +19,22 @@ pub(crate) fn report(caller: &Caller, rows: &hawser_site::View, path: &[Name]) -
     let shown = Vec::from_iter(view.members_of(dir).ok()?.iter().map(|(seen, _)| seen.object));
     let way_to = |place: &Place| unshown_way(caller, &view, &shown, &path[depth..], place);
     let coming = view.wants(None).map(|want| (want.seen.object, want.place, want.stored));
-    let (object, between, is_stored) =
-        coming.chain(held_files(&view)).find_map(|(id, place, is_stored)| Some((id, way_to(&place)?, is_stored)))?;
+    let (object, between, is_stored) = coming
+        .chain(held_files(&view))
+        .find_map(|(id, place, is_stored)| Some((id, way_to(&place)?, is_stored)))?;
     let is_on_the_way = |id| id == object || between.contains(&id);
-    let is_committed = is_stored && !rows.may_give_way() && !rows.log().tentative_objects().any(is_on_the_way);
+    let is_committed =
+        is_stored && !rows.may_give_way() && !rows.log().tentative_objects().any(is_on_the_way);
     Some(PathReport {
         path: spell(path),
         state: if is_committed { State::Committed } else { State::Tentative },
         shown: false,
         incoming: true,
-        waits_for: arrivals::awaited(caller, &view, arrivals::held_at(&view, |place| way_to(&place).is_some())),
+        waits_for: arrivals::awaited(
+            caller,
+            &view,
+            arrivals::held_at(&view, |place| way_to(&place).is_some()),
+        ),
         unsaved: false,
         unfinished: false,
         locks: Vec::new(),

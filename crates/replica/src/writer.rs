@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Action, Entry, EntryId, EntryRef, FleetChange, Lamport, ObjectId, Op, Origin, Sealed, Seen, codec};
+use hawser_model::{
+    Action, Entry, EntryId, EntryRef, FleetChange, Lamport, ObjectId, Op, Origin, Sealed, Seen, codec,
+};
 use hawser_tree::storage::{Key, Table};
 use hawser_tree::{Journal, Regime, Tree};
 

@@ -10,8 +10,8 @@ use std::ops::Range;
 
 use hawser_model::bulky::Bulky;
 use hawser_model::{
-    Absence, Added, AttrChange, Attrs, Barriers, Body, Csn, EntryRef, Genesis, Keeper, Lamport, Name, ObjectId, Origin,
-    Place, Seen, SiteId, Time, VersionId,
+    Absence, Added, AttrChange, Attrs, Barriers, Body, Csn, EntryRef, Genesis, Keeper, Lamport, Name,
+    ObjectId, Origin, Place, Seen, SiteId, Time, VersionId,
 };
 use serde::{Deserialize, Serialize};
 

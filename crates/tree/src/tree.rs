@@ -177,7 +177,13 @@ impl<'a> Tree<'a> {
 
     /// Shows `object` as the result of all entries held, of which some may be `tentative`.
     /// There is none if it has been forgotten. It is shown as `admitted`, if some of its moves or removals are held.
-    pub fn replace(&mut self, id: ObjectId, object: Option<Object>, admitted: Option<Admitted>, tentative: bool) {
+    pub fn replace(
+        &mut self,
+        id: ObjectId,
+        object: Option<Object>,
+        admitted: Option<Admitted>,
+        tentative: bool,
+    ) {
         let old = self.view().decoded(id);
         let new = self.with_object(id, &old, object, admitted.map(Box::new), tentative);
         self.exchange(id, &old, new);

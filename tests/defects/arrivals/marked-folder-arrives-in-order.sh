@@ -21,13 +21,13 @@ for folder in marked plain unmarked; do
     must save "$B/$folder/index" north.tif
 done
 for folder in plain unmarked; do within 60 grep -q north "$S/$folder/index" || shows "the $folder index waits"; done
-is_waiting() { on skarv-1 status | grep -q '^Not shown  1 change, until the bytes of /marked/north.tif are here'; }
+is_waiting() { on skarv-1 status | grep -q '^Not shown  1 change, until the bytes of marked/north.tif are here'; }
 within 60 is_waiting || shows "status says: $(on skarv-1 status)"
 must lab restart skarv
 must within 60 test -d "$S/marked"
 [ "$(cat "$S/marked/index")" = "no tiles" ] || shows "the index names a tile that is not there"
-on skarv-1 status "$S/marked/index" | grep -q "until the bytes of /marked/north.tif" || shows "status says: $(on skarv-1 status "$S/marked/index")"
-grep -q "/marked/index: its change waits for /marked/north.tif" "$S/.hawser/status.txt" || shows "status.txt says: $(cat "$S/.hawser/status.txt")"
+on skarv-1 status "$S/marked/index" | grep -q "until the bytes of marked/north.tif" || shows "status says: $(on skarv-1 status "$S/marked/index")"
+grep -q "marked/index: its change waits for marked/north.tif" "$S/.hawser/status.txt" || shows "status.txt says: $(cat "$S/.hawser/status.txt")"
 
 on skarv-1 fetch "$S/marked/index" || shows "fetch fails"
 diff -r "$B/marked" "$S/marked" || shows "fetch has not brought the index with its tile"

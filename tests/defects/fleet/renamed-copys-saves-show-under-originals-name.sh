@@ -30,7 +30,7 @@ if control; then
     within 10 is_right || shows "bergen has only: $(listing)"
 else
     [ "$(listing)" = "hull.dwg:by oslo" ] || shows "while tromso's bytes are on their way, bergen has: $(listing)"
-    on bergen-1 status "$B/hull.dwg" | grep -q "not shown until the bytes of /hull.dwg" || shows "bergen does not say what the rename waits for"
+    on bergen-1 status "$B/hull.dwg" | grep -q "not shown until the bytes of hull.dwg" || shows "bergen does not say what the rename waits for"
 fi
 must lab reshape bergen --rate-mbit 500 --round-trip-ms 5 --loss-percent 0
 settle

@@ -35,7 +35,8 @@ pub fn run(run: &Run, &Arguments { files: count }: &Arguments) -> Result<()> {
     let bed = Testbed::start_in_port(run, firm(1, 1, 2.0))?;
     let (shore, vessel) = (bed.root(SHORE), bed.root(VESSEL));
     let path = |top: &str, n: usize| PathBuf::from(format!("{top}/{}/{n}.dat", n / FILES_PER_DIRECTORY));
-    let bytes = |top: &str, n: usize| noise(run.seed ^ (2 * n + usize::from(top == "new")) as u64, FILE_BYTES);
+    let bytes =
+        |top: &str, n: usize| noise(run.seed ^ (2 * n + usize::from(top == "new")) as u64, FILE_BYTES);
     let import = |top: &str| {
         let source = tempfile::tempdir()?;
         let all: Files = (0..count).into_par_iter().map(|n| (path(top, n), bytes(top, n))).collect();

@@ -225,8 +225,8 @@ fn list(rows: View, dir: Ino, caller: Caller, mut share: Share) -> Result<Pages>
         tokio::task::spawn_blocking(move || {
             while let Some(cursor) = next.take().filter(|_| !sender.is_closed() && sender.borrow().is_ok()) {
                 let items;
-                (items, next) =
-                    read_page(&rows, dir, caller, Some(&cursor), PAGE_NAMES).expect("the view has not changed");
+                (items, next) = read_page(&rows, dir, caller, Some(&cursor), PAGE_NAMES)
+                    .expect("the view has not changed");
                 let page = Page::counted_from(offset, items);
                 offset = page.end();
                 sender.send_modify(|read| {

@@ -60,7 +60,8 @@ impl Log<'_> {
     fn go_on_with(&self, pledge: Pledge) -> Option<Pledge> {
         let is_shown = |seen: &Seen| self.view.has_shown(*seen) || self.view.is_missing(*seen);
         let is_held = |last| {
-            let mut firsts = self.view.members_ever().into_iter().filter_map(|it| self.view.first_held(it.id, Lamport(0)));
+            let mut firsts =
+                self.view.members_ever().into_iter().filter_map(|it| self.view.first_held(it.id, Lamport(0)));
             firsts.any(|first| first.lamport <= last)
         };
         if !pledge.awaited.iter().all(is_shown) || pledge.held_up_to.is_some_and(is_held) {
@@ -86,7 +87,14 @@ impl Log<'_> {
         let mut awaited = Vec::from_iter(wanted.by_ref().take(MAX_AWAITED));
         let last = awaited.last().map(|seen| seen.object);
         awaited.extend(std::iter::from_fn(|| wanted.next_if(|fork| Some(fork.object) == last)));
-        Pledge { at, awaited, rest: wanted.next().and(last), landed_ms: None, is_logged: false, held_up_to: None }
+        Pledge {
+            at,
+            awaited,
+            rest: wanted.next().and(last),
+            landed_ms: None,
+            is_logged: false,
+            held_up_to: None,
+        }
     }
 }
 

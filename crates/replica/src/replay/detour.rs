@@ -89,7 +89,8 @@ impl Work {
         }
         let earlier = self.admitted.is_apart().then(|| load(tree.rows(), Table::Locked, key(id))).flatten();
         let begin = || Detour { start: self.committed().cloned(), operations: 0..0 };
-        let Some(mut detour) = earlier.or_else(|| is_held(&tree.view(), op, context, false).then(begin)) else {
+        let Some(mut detour) = earlier.or_else(|| is_held(&tree.view(), op, context, false).then(begin))
+        else {
             return;
         };
         let row = (op, context, tree.view().old_version(op.seen));
@@ -108,7 +109,10 @@ impl Work {
             object = self.fold_admitted(tree, id);
         }
         let heads = |object: &Object| Vec::from_iter(object.branches.iter().map(|it| (it.head.id, it.fork)));
-        debug_assert!(object.is_none() || self.shown.as_ref().map(heads) == object.as_ref().map(heads), "{id}");
+        debug_assert!(
+            object.is_none() || self.shown.as_ref().map(heads) == object.as_ref().map(heads),
+            "{id}"
+        );
         if object.is_none() {
             end(tree, id);
         }
@@ -118,9 +122,11 @@ impl Work {
     fn fold_admitted(&self, tree: &mut Tree, id: ObjectId) -> Option<Object> {
         let detour = shorten(tree, id);
         let (view, rows) = (tree.view(), tree.rows());
-        let committed = detour.iter().flat_map(|it| it.operations.clone()).map(|number| operation(tree, id, number));
+        let committed =
+            detour.iter().flat_map(|it| it.operations.clone()).map(|number| operation(tree, id, number));
         let queue = self.base.iter().map(|base| base.queue);
-        let tentative = queue.flat_map(|it| it.after(rows, Line::Object(id), None).take(it.length() as usize));
+        let tentative =
+            queue.flat_map(|it| it.after(rows, Line::Object(id), None).take(it.length() as usize));
         let operations = committed.chain(tentative.map(|(op, context): (Op, _)| {
             let old = view.old_version(op.seen);
             (op, context, old)
@@ -166,18 +172,29 @@ fn is_held(view: &View, op: &Op, Context { arrival, .. }: &Context, is_apart: bo
 
 /// A directory moves at once, or it could come to be inside itself. It stays only while the removal that took it is held,
 /// and nobody else has removed it since.
-fn unless_removed_early(view: &View, directory: &Object, operations: impl Iterator<Item = Committed>) -> Option<Object> {
+fn unless_removed_early(
+    view: &View,
+    directory: &Object,
+    operations: impl Iterator<Item = Committed>,
+) -> Option<Object> {
     let (removal, mut is_apart, mut stays) = (directory.trunk().removal(), false, false);
     for (op, context, _) in operations.filter(|(op, ..)| matches!(op.action, Action::Delete { .. })) {
         let (Arrival { lamport, by, .. }, is_held) = (context.arrival, is_held(view, &op, &context, false));
         is_apart |= is_held;
-        stays = is_held && (stays || removal.is_some_and(|it| (it.lamport, it.by.site) == (lamport, by.site)));
+        stays =
+            is_held && (stays || removal.is_some_and(|it| (it.lamport, it.by.site) == (lamport, by.site)));
     }
     let mut object = directory.clone();
     if stays {
         let branch = &mut object.branches[0];
         branch.undelete();
-        branch.arrival = Arrival { csn: None, lamport: LEAVING, origin: ObjectId::ROOT.0.origin, index: 0, ..branch.arrival };
+        branch.arrival = Arrival {
+            csn: None,
+            lamport: LEAVING,
+            origin: ObjectId::ROOT.0.origin,
+            index: 0,
+            ..branch.arrival
+        };
     }
     is_apart.then_some(object)
 }

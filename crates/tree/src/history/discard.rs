@@ -15,9 +15,7 @@ impl Tree<'_> {
     pub fn discard(&mut self, id: ObjectId) -> Vec<Op> {
         let view = self.view();
         let mut record = view.record(id);
-        let Some(object) =
-            record.object.as_ref().filter(|_| !record.is_kept_as_it_was())
-        else {
+        let Some(object) = record.object.as_ref().filter(|_| !record.is_kept_as_it_was()) else {
             return Vec::new();
         };
         let (site, is_primary) = (view.site(), view.is_primary());

@@ -22,7 +22,11 @@ impl Tree<'_> {
         let (mut units, places) = (Units::default(), view.places_changed(ops));
         places.iter().for_each(|place| units.add(&view, place));
         // What takes or keeps a name that the entry leaves must be there first, and so must a side that it chooses.
-        let left = Step::lasting(&steps).into_iter().filter_map(Step::left).cloned().chain(std::mem::take(&mut units.relatives));
+        let left = Step::lasting(&steps)
+            .into_iter()
+            .filter_map(Step::left)
+            .cloned()
+            .chain(std::mem::take(&mut units.relatives));
         let mut versions = BTreeSet::from_iter(left.flat_map(|place| view.versions_at(&place)));
         versions.extend(ops.iter().filter(|op| op.action == Action::Keep).map(|op| op.seen));
         versions.extend(made);
@@ -48,8 +52,10 @@ impl View<'_> {
             match &op.action {
                 Action::Create { place, body, .. } if !body.is_directory() => places.push(place.clone()),
                 Action::Write { version, .. } => {
-                    let face = shown(op.seen).find(|face| [*version, op.seen.version].contains(&face.seen.version));
-                    places.extend(face.map(|face| face.place).or_else(|| Some(self.branch_of(op.seen)?.place)));
+                    let face =
+                        shown(op.seen).find(|face| [*version, op.seen.version].contains(&face.seen.version));
+                    places
+                        .extend(face.map(|face| face.place).or_else(|| Some(self.branch_of(op.seen)?.place)));
                 }
                 Action::Move { from, to, .. } if !shown(op.seen).any(|face| face.is_directory()) => {
                     places.extend([from.clone(), to.clone()]);

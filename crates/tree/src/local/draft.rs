@@ -162,7 +162,9 @@ impl View<'_> {
         let is_revision = |slot: Slot| {
             slot.before == Before::New
                 && slot.hold.is_none()
-                && slot.now.is_some_and(|Face { place, .. }| is_archive(&place.name) || !self.left_name(dir, &place.name).is_empty())
+                && slot.now.is_some_and(|Face { place, .. }| {
+                    is_archive(&place.name) || !self.left_name(dir, &place.name).is_empty()
+                })
         };
         let is_meant = |draft: Draft| {
             let sketches = draft.objects.iter().filter_map(|object| self.record(*object).sketch);
@@ -194,10 +196,14 @@ impl View<'_> {
 
     /// Whether a draft has something for the log, and neither holds a file nor has left a name empty.
     pub(super) fn is_finished(&self, id: DraftId) -> bool {
-        let Some(draft) = self.draft(id).filter(|it| it.timer.is_some() && !it.is_in_doubt) else { return false };
+        let Some(draft) = self.draft(id).filter(|it| it.timer.is_some() && !it.is_in_doubt) else {
+            return false;
+        };
         let sketches = draft.objects.iter().filter_map(|object| self.record(*object).sketch);
         let is_filled = |left: &Vacancy| left.uid.is_none() || !self.tenants_at(&left.face.place).is_empty();
-        sketches.flat_map(|it| it.slots).all(|slot| slot.hold.is_none() && slot.vacancies.iter().all(is_filled))
+        sketches
+            .flat_map(|it| it.slots)
+            .all(|slot| slot.hold.is_none() && slot.vacancies.iter().all(is_filled))
     }
 
     /// Upkeep touches no others, since a stuck draft that is changed meets its bug again.

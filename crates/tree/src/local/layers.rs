@@ -19,7 +19,8 @@ pub(crate) fn may_be_part_of_layer(name: &Name) -> bool {
 
 /// Where all the parts would be of the layer that a file at `place` may be one of. Their extensions have the case of its own.
 pub(super) fn parts_of_layer(place: &Place) -> Option<Vec<Place>> {
-    let (stem, extension) = may_be_part_of_layer(&place.name).then(|| split_extension(place.name.as_bytes()))?;
+    let (stem, extension) =
+        may_be_part_of_layer(&place.name).then(|| split_extension(place.name.as_bytes()))?;
     let is_upper = extension.iter().any(u8::is_ascii_uppercase);
     let spell = |part: &[u8]| if is_upper { part.to_ascii_uppercase() } else { part.to_vec() };
     let beside = |part| Some(Place { name: Name::new([stem, &spell(part)].concat()).ok()?, ..*place });
@@ -31,7 +32,8 @@ impl Edit<'_, '_> {
     pub fn save_whole_layers(&mut self) -> bool {
         let slots = self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|it| &it.slots);
         let saved = slots.filter_map(|slot| {
-            let now = slot.public().filter(|now| now.saved_at == DRAFT && slot.is_ripe() && !now.is_directory())?;
+            let now =
+                slot.public().filter(|now| now.saved_at == DRAFT && slot.is_ripe() && !now.is_directory())?;
             parts_of_layer(&now.place)
         });
         let mut layers = Vec::from_iter(saved.filter(|parts| self.tree.view().file_at(&parts[0]).is_some()));
@@ -46,7 +48,11 @@ impl Edit<'_, '_> {
         let Some((dir, part)) = view.directory_of(place.parent).zip(view.file_at(place)) else { return };
         // One that is in the middle of a save of its own will save the layer again.
         let is_open = |id| self.records.iter().any(|(open, _)| *open == id);
-        if part.faces.iter().any(|face| !is_open(face.seen.object) && view.decoded(face.seen.object).draft().is_some()) {
+        if part
+            .faces
+            .iter()
+            .any(|face| !is_open(face.seen.object) && view.decoded(face.seen.object).draft().is_some())
+        {
             return;
         }
         let slots = if part.holds_place { self.slots_of(&part) } else { self.slots_to_save(&dir, &part) };

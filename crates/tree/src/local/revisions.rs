@@ -35,8 +35,9 @@ const FOLDER_SLOTS: u64 = 1 << 10;
 /// A list's first page has so many. When that is full they move to the second, which is seldom written.
 const PAGE_LENGTHS: [usize; 2] = [4, 128];
 
-const ARCHIVES: [&[u8]; 12] =
-    [b".gz", b".bz2", b".xz", b".zst", b".lz4", b".lzma", b".zip", b".7z", b".rar", b".tar", b".tgz", b".laz"];
+const ARCHIVES: [&[u8]; 12] = [
+    b".gz", b".bz2", b".xz", b".zst", b".lz4", b".lzma", b".zip", b".7z", b".rar", b".tar", b".tgz", b".laz",
+];
 
 /// An archive is looked for beside a file and so many of the folders above it, among so many names with the same stem.
 const MAX_ARCHIVE_DEPTH: usize = 8;
@@ -64,7 +65,10 @@ impl List {
     fn both(place: &Place) -> [Self; 2] {
         let name = place.name.as_bytes().to_ascii_lowercase();
         let in_folder = codec::short_hash(&(place.parent, split_extension(&name).1));
-        [Self::SameName(codec::short_hash(&name) % NAME_SLOTS), Self::SameFolderAndExtension(in_folder % FOLDER_SLOTS)]
+        [
+            Self::SameName(codec::short_hash(&name) % NAME_SLOTS),
+            Self::SameFolderAndExtension(in_folder % FOLDER_SLOTS),
+        ]
     }
 
     fn key(self, page: usize) -> Key {
@@ -79,26 +83,32 @@ pub(super) fn is_archive(name: &Name) -> bool {
 
 /// Whether a file of this name may be somebody's work. Journals and lock files tell programs something by being there.
 fn is_document(name: &Name) -> bool {
-    Companion::of(name).is_none() && !ends_like_a_backup(name) && !is_lock_name(name) && !name.as_bytes().ends_with(b".lock")
+    Companion::of(name).is_none()
+        && !ends_like_a_backup(name)
+        && !is_lock_name(name)
+        && !name.as_bytes().ends_with(b".lock")
 }
 
 /// How many bytes two names share at their starts and their ends.
 fn likeness(a: &Name, b: &Name) -> usize {
     let (a, b) = (a.as_bytes(), b.as_bytes());
     let is_same = |(a, b): &(&u8, &u8)| a.eq_ignore_ascii_case(b);
-    a.iter().zip(b).take_while(is_same).count() + a.iter().rev().zip(b.iter().rev()).take_while(is_same).count()
+    a.iter().zip(b).take_while(is_same).count()
+        + a.iter().rev().zip(b.iter().rev()).take_while(is_same).count()
 }
 
 impl Tree<'_> {
     /// Lists the files that an entry of this site's brings to their names.
     pub(super) fn note_newcomers(&mut self, entry: EntryRef, ops: &[Op]) {
         for op in ops {
-            let (Action::Create { place, body: Body::File(_), .. } | Action::Move { to: place, pin: false, .. }) = &op.action
+            let (Action::Create { place, body: Body::File(_), .. }
+            | Action::Move { to: place, pin: false, .. }) = &op.action
             else {
                 continue;
             };
             let (id, name) = (op.seen.object, place.name.clone());
-            let newcomer = Newcomer { id, name, came_at: entry.lamport, came_s: self.now.parts().0, waiting: 0 };
+            let newcomer =
+                Newcomer { id, name, came_at: entry.lamport, came_s: self.now.parts().0, waiting: 0 };
             for list in List::both(place).into_iter().filter(|_| is_document(&place.name)) {
                 let mut latest = self.page(list, 0);
                 if latest.len() == PAGE_LENGTHS[0] && matches!(list, List::SameFolderAndExtension(_)) {
@@ -119,10 +129,14 @@ impl Tree<'_> {
             let is_work = |it: &Branch| it.head.body.bytes_apart().is_some() && it.pinned_from.is_none();
             let Some(old) = self.view().branch_of(op.seen).filter(is_work) else { continue };
             let is_later = |new: &Branch| {
-                new.head.by.site == self.view().site() && new.head.lamport >= old.head.lamport && self.is_recent(new.head.by.seconds)
+                new.head.by.site == self.view().site()
+                    && new.head.lamport >= old.head.lamport
+                    && self.is_recent(new.head.by.seconds)
             };
             let archives = self.view().archives_of(from).into_iter().filter(|_| !is_lock_name(&from.name));
-            replacing.extend(archives.filter(|(seen, new)| seen.object != op.seen.object && is_later(new)).map(|it| it.0));
+            replacing.extend(
+                archives.filter(|(seen, new)| seen.object != op.seen.object && is_later(new)).map(|it| it.0),
+            );
             for list in List::both(from).into_iter().filter(|_| is_document(&from.name)) {
                 replacing.extend(self.take_revision(list, op.seen.object, from, old.head.lamport));
             }
@@ -133,7 +147,10 @@ impl Tree<'_> {
     /// The best revision in `list` for the file `id`, which was last saved at `saved_at`.
     fn take_revision(&mut self, list: List, id: ObjectId, place: &Place, saved_at: Lamport) -> Option<Seen> {
         let (view, mut pages) = (self.view(), [0, 1].map(|page| self.page(list, page)));
-        let all = pages.iter().enumerate().flat_map(|(page, it)| it.iter().enumerate().map(move |(at, it)| (page, at, it)));
+        let all = pages
+            .iter()
+            .enumerate()
+            .flat_map(|(page, it)| it.iter().enumerate().map(move |(at, it)| (page, at, it)));
         let mut candidates = Vec::from_iter(all.filter(|(.., it)| {
             let is_alike = match list {
                 List::SameName(_) => it.name.as_bytes().eq_ignore_ascii_case(place.name.as_bytes()),
@@ -145,9 +162,14 @@ impl Tree<'_> {
         // The list does not say what has become of them.
         let as_it_is = |(page, at, it): (usize, usize, &Newcomer)| {
             let faces = view.decoded(it.id).sealed_faces(it.id).into_iter();
-            let mut faces = faces.filter(|face| face.place.name == it.name && face.body.bytes_apart().is_some());
+            let mut faces =
+                faces.filter(|face| face.place.name == it.name && face.body.bytes_apart().is_some());
             let is_there = |parent| matches!(list, List::SameName(_)) || parent == place.parent;
-            Some((page, at, faces.find(|face| is_there(face.place.parent) && face.author.site == view.site())?.seen))
+            Some((
+                page,
+                at,
+                faces.find(|face| is_there(face.place.parent) && face.author.site == view.site())?.seen,
+            ))
         };
         let (page, at, seen) = candidates.into_iter().take(PAGE_LENGTHS[0]).find_map(as_it_is)?;
         let waiting = Some(&mut pages[page][at].waiting).filter(|waiting| **waiting < MAX_WAITING)?;
@@ -183,7 +205,9 @@ impl View<'_> {
         for place in std::iter::successors(Some(place.clone()), above).take(1 + MAX_ARCHIVE_DEPTH) {
             let key = self.key(&place.name);
             let prefix = name_key(place.parent, split_extension(&key).0).bytes(b".");
-            for (key, row) in self.rows.scan(Table::Names, prefix.as_ref(), prefix.as_ref()).take(MAX_NAMESAKES) {
+            for (key, row) in
+                self.rows.scan(Table::Names, prefix.as_ref(), prefix.as_ref()).take(MAX_NAMESAKES)
+            {
                 if !Name::new(Key::split_object(&key).1).is_ok_and(|name| is_archive(&name)) {
                     continue;
                 }

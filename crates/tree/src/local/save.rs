@@ -150,8 +150,9 @@ impl Edit<'_, '_> {
             handles.is_some_and(|seen| seen.object == basis.object)
                 || last.is_none_or(|last| view.is_at(branch, &last.place))
         };
-        let known =
-            |seen: Option<Seen>| seen.zip(view.admitted_branch_of(seen?).filter(|it| !it.head.body.is_directory()));
+        let known = |seen: Option<Seen>| {
+            seen.zip(view.admitted_branch_of(seen?).filter(|it| !it.head.body.is_directory()))
+        };
         let remembered = known(read).filter(|it| self.source == Source::Basis && is_this_file(it));
         let Some((basis, branch)) = remembered.or_else(|| known(handles)) else {
             return self.save_afresh(save, last.ok_or(CallError::Forgotten)?);

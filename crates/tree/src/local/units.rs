@@ -54,7 +54,9 @@ impl Units {
         while self.climbed.insert(above) {
             let record = view.decoded(ascent.pass(above));
             let Some(folder) = record.object.as_ref().map(|object| object.trunk()) else { break };
-            if folder.attrs.xattrs.contains_key(UNIT_XATTR) || view.is_git_directory(above, &folder.place.name) {
+            if folder.attrs.xattrs.contains_key(UNIT_XATTR)
+                || view.is_git_directory(above, &folder.place.name)
+            {
                 self.all.insert(Unit(codec::short_hash(&above)));
             }
             above = folder.place.parent;
@@ -77,7 +79,10 @@ impl View<'_> {
             let from = prefix.clone().number(load(self.rows, Table::Meta, floor_key(*unit)).unwrap_or(0));
             let rows = self.rows.scan(Table::Meta, prefix.as_ref(), from.as_ref());
             for (key, row) in rows.take_while(|(key, _)| key[..] < *end.as_ref()) {
-                earlier.insert((Key::split_number(&key[prefix.as_ref().len()..]).0, decode_row(Table::Meta, &row)));
+                earlier.insert((
+                    Key::split_number(&key[prefix.as_ref().len()..]).0,
+                    decode_row(Table::Meta, &row),
+                ));
             }
         }
         earlier.into_iter().map(|(_, id)| DraftId(id)).collect()
@@ -101,7 +106,8 @@ impl View<'_> {
             return is_there(&parts[0]).then_some(parts);
         }
         let database = Companion::of(&place.name).map_or(place.clone(), |(_, name)| Place { name, ..*place });
-        let companions = Vec::from_iter(Companion::ALL.into_iter().filter_map(|it| it.place_beside(&database)));
+        let companions =
+            Vec::from_iter(Companion::ALL.into_iter().filter_map(|it| it.place_beside(&database)));
         companions.iter().any(is_there).then(|| [vec![database], companions].concat())
     }
 }
@@ -113,7 +119,10 @@ impl Edit<'_, '_> {
         let slots = self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|it| &it.slots);
         for slot in slots.filter(|slot| slot.is_ripe() && view.level() >= Level::ARRIVALS) {
             if slot.now.as_ref().is_none_or(|now| !now.is_directory()) {
-                slot.shown_before().into_iter().chain(&slot.now).for_each(|face| units.add(&view, &face.place));
+                slot.shown_before()
+                    .into_iter()
+                    .chain(&slot.now)
+                    .for_each(|face| units.add(&view, &face.place));
             }
         }
         units
@@ -121,7 +130,8 @@ impl Edit<'_, '_> {
 
     /// When a draft in `units` is due, that has waited since `started_ms` and would otherwise be at `due_ms`.
     pub fn due_in_turn(&mut self, units: &Units, started_ms: u64, due_ms: u64) -> u64 {
-        let keys = Vec::from_iter(units.all.iter().map(|it| Key::new().bytes(DUE_ROW).number(it.0 % DUE_SLOTS)));
+        let keys =
+            Vec::from_iter(units.all.iter().map(|it| Key::new().bytes(DUE_ROW).number(it.0 % DUE_SLOTS)));
         let others = keys.iter().filter_map(|key| load::<u64>(self.tree.rows(), Table::Meta, key));
         let linger = (!units.relatives.is_empty()).then_some(started_ms + FAMILY_LINGER_MS);
         // A file that never stops changing must not wait for ever behind the others.
@@ -153,7 +163,8 @@ impl Tree<'_> {
         let (relatives, view) = (edit.units().relatives, edit.tree.view());
         let tenants = relatives.iter().flat_map(|place| view.tenants_at(place));
         let is_finished = |id: &ObjectId| view.decoded(*id).draft().is_some_and(|it| view.is_finished(it));
-        let (finished, count) = (Vec::from_iter(tenants.map(|it| it.object).filter(is_finished)), edit.records.len());
+        let (finished, count) =
+            (Vec::from_iter(tenants.map(|it| it.object).filter(is_finished)), edit.records.len());
         finished.into_iter().for_each(|object| _ = edit.open(object));
         if edit.save_whole_layers() || edit.records.len() > count { edit.show(Cause::Sealing).0 } else { id }
     }

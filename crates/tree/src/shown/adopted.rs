@@ -17,7 +17,10 @@ impl Tree<'_> {
     }
 
     /// Those of the `changed` files that must stay as they were, each with the file that it waits for.
-    pub(super) fn replaced_early(&self, changed: &BTreeMap<ObjectId, Vec<Face>>) -> Vec<(ObjectId, ObjectId)> {
+    pub(super) fn replaced_early(
+        &self,
+        changed: &BTreeMap<ObjectId, Vec<Face>>,
+    ) -> Vec<(ObjectId, ObjectId)> {
         let (view, mut by_place, mut by_body) = (self.view(), HashMap::new(), HashMap::new());
         for &id in &self.touched.adopted {
             let record = view.record(id);
@@ -30,10 +33,13 @@ impl Tree<'_> {
         }
         let awaited = |id: &ObjectId| {
             let (was, record) = (changed.get(id)?, view.record(*id));
-            let is_free = |old: &Face| view.tenants_at(&old.place).is_empty() && !view.awaits_refill(&old.place);
+            let is_free =
+                |old: &Face| view.tenants_at(&old.place).is_empty() && !view.awaits_refill(&old.place);
             let branches = record.object.iter().flat_map(|object| &object.branches);
-            let backups = branches.filter_map(|it| by_body.get(&it.head.body).filter(|_| it.removal().is_some()));
-            let mut heirs = was.iter().filter_map(|old| by_place.get(&old.place).filter(|_| is_free(old))).chain(backups);
+            let backups =
+                branches.filter_map(|it| by_body.get(&it.head.body).filter(|_| it.removal().is_some()));
+            let mut heirs =
+                was.iter().filter_map(|old| by_place.get(&old.place).filter(|_| is_free(old))).chain(backups);
             heirs.next().filter(|_| record.faces(*id).is_empty()).map(|heir| (*id, *heir))
         };
         self.touched.adopted.iter().filter_map(awaited).collect()

@@ -132,7 +132,8 @@ impl Tree<'_> {
             for file in Vec::from_iter(self.touched.events().filter_map(wanted_by)) {
                 let is_awaited = || {
                     let record = self.view().record(file);
-                    (record.incoming().next().is_some() || record.is_held_back()) && record.sealed_faces(file).is_empty()
+                    (record.incoming().next().is_some() || record.is_held_back())
+                        && record.sealed_faces(file).is_empty()
                 };
                 if !self.view().frozen_for(Cause::Incoming(file)).is_empty() && !is_awaited() {
                     self.unfreeze(Cause::Incoming(file));

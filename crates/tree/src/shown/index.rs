@@ -91,7 +91,8 @@ impl Tree<'_> {
         self.header.totals.exchange(&old_share, &new_share);
         let noted = |faces: &[Face]| faces.iter().any(Face::is_noted);
         let seeks = |record: &Record| {
-            record.incoming().chain(record.missing()).next().is_some() || record.lacking_pins().next().is_some()
+            record.incoming().chain(record.missing()).next().is_some()
+                || record.lacking_pins().next().is_some()
         };
         self.flag(Table::Incoming, &Key::of(id), seeks(old), seeks(&new));
         self.flag(Table::Unstored, &Key::of(id), old_share.unstored_files > 0, new_share.unstored_files > 0);
@@ -115,7 +116,9 @@ impl Tree<'_> {
             || is_missing && (&old.object, &old.landed) != (&new.object, &new.landed)
             || !old.incoming().map(wanted).eq(new.incoming().map(wanted))
             || !old.owed_fallbacks().eq(new.owed_fallbacks())
-            || self.header.totals.frozen > 0 && old.is_held_back() && (&old.admitted, &old.landed) != (&new.admitted, &new.landed)
+            || self.header.totals.frozen > 0
+                && old.is_held_back()
+                && (&old.admitted, &old.landed) != (&new.admitted, &new.landed)
             || !old.lacking_pins().eq(new.lacking_pins())
         {
             self.touched.add(Event::Wants(id));

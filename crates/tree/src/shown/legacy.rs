@@ -15,7 +15,8 @@ const REVISION_ROW: &[u8] = b"v";
 impl Tree<'_> {
     pub(super) fn end_wait_for_revision(&mut self, revision: ObjectId) {
         let key = |row, id: ObjectId| Key::new().bytes(row).version(id.0);
-        let Some(waiting) = load::<Vec<ObjectId>>(self.rows(), Table::Locked, key(WAITING_ROW, revision)) else {
+        let Some(waiting) = load::<Vec<ObjectId>>(self.rows(), Table::Locked, key(WAITING_ROW, revision))
+        else {
             return;
         };
         let record = self.view().record(revision);

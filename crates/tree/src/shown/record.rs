@@ -197,11 +197,14 @@ impl Record {
     pub fn stock(&mut self, found: OldVersion, ino: Ino) -> bool {
         let version = found.version.id;
         self.landed.iter_mut().for_each(|landed| landed.is_disowned &= landed.version != version);
-        let is_known = self.has_admitted(found.position()) || self.landed.iter().any(|it| it.version == version);
+        let is_known =
+            self.has_admitted(found.position()) || self.landed.iter().any(|it| it.version == version);
         let Some(object) = self.object.as_ref().filter(|_| !is_known) else { return false };
         // The oldest are the likeliest to be admitted next.
         let is_spare = |landed: &Landed| {
-            landed.is_held && !self.pinned.contains(&landed.version) && self.precedes(landed, found.position())
+            landed.is_held
+                && !self.pinned.contains(&landed.version)
+                && self.precedes(landed, found.position())
         };
         if self.landed.iter().filter(|it| is_spare(it)).count() >= MAX_STOCKED {
             let newest = self.landed.iter().rposition(is_spare).expect("there are some");
@@ -215,7 +218,9 @@ impl Record {
     /// Has a version that is in stock take the place of those that it was made from.
     pub fn admit(&mut self, version: VersionId) {
         let landed = self.landed.iter().find(|it| it.version == version);
-        let Some(position) = landed.and_then(|it| self.version_of(it)).map(|it| it.position()) else { return };
+        let Some(position) = landed.and_then(|it| self.version_of(it)).map(|it| it.position()) else {
+            return;
+        };
         let stays = |it: &&Landed| it.version == version || !self.precedes(it, position);
         let admitted = |it: &Landed| Landed { is_held: it.is_held && it.version != version, ..it.clone() };
         self.landed = self.landed.iter().filter(stays).map(admitted).collect();
@@ -261,7 +266,8 @@ impl Record {
     }
 
     pub fn is_removed_directory(&self) -> bool {
-        self.admitted_object().is_some_and(|object| object.is_directory() && object.trunk().removal().is_some())
+        self.admitted_object()
+            .is_some_and(|object| object.is_directory() && object.trunk().removal().is_some())
     }
 
     /// Lets go of the faces that release 0.2 kept until a fork had landed.

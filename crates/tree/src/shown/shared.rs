@@ -172,7 +172,6 @@ impl View<'_> {
             let mut from_row = self.rows.scan(Table::Names, Key::of(directory).as_ref(), row.as_ref());
             from_row.next().is_some() || self.holds_anything(directory)
         };
-        record.is_removed_directory()
-            && record.occupied != holds_anything()
+        record.is_removed_directory() && record.occupied != holds_anything()
     }
 }

@@ -109,8 +109,11 @@ impl View<'_> {
         };
         // What the primary has stored is wanted even under a newer version, which may stay out of reach for weeks.
         let stored = record.owed_fallbacks().filter_map(|version| older(version, true));
-        let is_wanted = |version| record.owed_fallbacks().chain(record.incoming().map(|it| it.head.id)).any(|it| it == version);
-        let pinned = record.lacking_pins().filter(|it| !is_wanted(*it)).filter_map(|version| older(version, false));
+        let is_wanted = |version| {
+            record.owed_fallbacks().chain(record.incoming().map(|it| it.head.id)).any(|it| it == version)
+        };
+        let pinned =
+            record.lacking_pins().filter(|it| !is_wanted(*it)).filter_map(|version| older(version, false));
         pinned.chain(stored).chain(wants).collect()
     }
 
@@ -259,7 +262,8 @@ impl View<'_> {
         needs.extend(record.frozen.iter().flatten().map(|face| (face.body.clone(), Need::Shown)));
         needs.extend(record.unseen.iter().map(|unseen| (unseen.face.body.clone(), Need::Unseen)));
         if let Some(object) = record.admitted_object() {
-            let pinned = record.lacking_pins().filter_map(|version| self.find(object, Seen { object: id, version }));
+            let pinned =
+                record.lacking_pins().filter_map(|version| self.find(object, Seen { object: id, version }));
             needs.extend(pinned.map(|found| (found.version.body, Need::Wanted)));
             needs.extend(record.landed_versions().map(|(here, _)| {
                 let need = if object.is_dismissed(here.position()) { Need::Revivable } else { Need::Shown };

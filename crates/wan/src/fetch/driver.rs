@@ -224,6 +224,12 @@ impl Wants for View {
     fn relatives(&self, seen: Seen) -> Vec<Relative> {
         self.tree().relatives(seen)
     }
+
+    fn pinned_before(&self, later: &Wanted) -> Option<Wanted> {
+        let view = self.tree();
+        let wants = (view.totals().held_entries > 0).then(|| wanted_of(&view, &later.seen.object))?;
+        wants.into_iter().take_while(|it| it.seen != later.seen).find(|it| view.is_pinned(it.seen))
+    }
 }
 
 fn wanted_of(view: &hawser_tree::View, object: &ObjectId) -> Vec<Wanted> {

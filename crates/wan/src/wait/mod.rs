@@ -187,13 +187,15 @@ impl Wan {
 
     async fn await_shown(&self, sites: &BTreeSet<SiteId>, progress: &watch::Sender<Waiting>) {
         let rows = self.0.site.fresh().await;
-        let (last, mut held) = (rows.log().lamport(), Vec::from_iter(sites.iter().map(|site| (*site, Lamport(0)))));
+        let (last, mut held) =
+            (rows.log().lamport(), Vec::from_iter(sites.iter().map(|site| (*site, Lamport(0)))));
         drop(rows);
         self.until(progress, |rows| {
             let view = rows.tree();
             // Each look begins where the last has ended.
             held.retain_mut(|(site, since)| {
-                view.first_held(*site, *since).inspect(|first| *since = first.lamport).is_some() && *since <= last
+                view.first_held(*site, *since).inspect(|first| *since = first.lamport).is_some()
+                    && *since <= last
             });
             (!held.is_empty()).then(|| Waiting::Incoming(view.totals().incoming_files.max(1) as usize))
         })

@@ -18,7 +18,8 @@ impl Successors {
     pub fn record(&mut self, entry: &Entry, before: &Tree, after: &Tree) {
         let is_left = |place: &Place| {
             let mut actions = entry.ops.iter().map(|op| &op.action);
-            actions.any(|it| matches!(it, Action::Move { from, .. } | Action::Delete { from } if from == place))
+            actions
+                .any(|it| matches!(it, Action::Move { from, .. } | Action::Delete { from } if from == place))
         };
         let was_had = |seen: Seen| {
             before.nodes().any(|node| node.item.seen == seen)
@@ -36,7 +37,8 @@ impl Successors {
             for (place, seen) in self.0.get(&entry.id).into_iter().flatten() {
                 let is_at = |tree: &Tree| tree.nodes().any(|node| node.item.place == *place);
                 let is_awaited = view.wants_of(seen.object).iter().any(|want| {
-                    want.place == *place && (want.seen == *seen || view.is_made_from(want.seen.version, *seen))
+                    want.place == *place
+                        && (want.seen == *seen || view.is_made_from(want.seen.version, *seen))
                 });
                 // Its author may have had it only as a draft, and anybody may have deleted it since.
                 let is_due = view.object(seen.object).is_some_and(|object| {

@@ -104,8 +104,9 @@ pub fn misses_the_same(view: &View, expected: &BTreeMap<Seen, Option<SiteId>>) -
 pub fn indexes_agree(view: &View, tree: &Tree, archive: &Archive) -> Checked {
     // A site also fetches the primary's version under a newer one, and those that held entries need. That is not counted as incoming.
     let is_newest = |seen: Seen| {
-        view.object(seen.object)
-            .is_some_and(|it| it.branches.iter().any(|it| it.head.id == seen.version && it.removal().is_none()))
+        view.object(seen.object).is_some_and(|it| {
+            it.branches.iter().any(|it| it.head.id == seen.version && it.removal().is_none())
+        })
     };
     for want in view.wants(None).filter(|want| !is_newest(want.seen)) {
         let is_fallback = view.object(want.seen.object).is_some_and(|it| {
@@ -113,7 +114,11 @@ pub fn indexes_agree(view: &View, tree: &Tree, archive: &Archive) -> Checked {
             unstored.any(|branch| branch.fallback.is_some_and(|(_, version)| version == want.seen.version))
         });
         let is_pinned = view.totals().held_entries > 0 && view.is_pinned(want.seen);
-        ensure!(is_fallback || is_pinned, Promise::Reference, "{want:?} is wanted, though it is superseded, in {tree}");
+        ensure!(
+            is_fallback || is_pinned,
+            Promise::Reference,
+            "{want:?} is wanted, though it is superseded, in {tree}"
+        );
     }
     for site in view.members().into_iter().map(|member| member.id) {
         let wants = view.wants(None).filter(|want| want.author == site && is_newest(want.seen));

@@ -111,7 +111,8 @@ pub(super) const PACKING: [(u32, Draw<Vec<Act>>); 3] = [
         vec![Act::Xattr(g.directory(w, s), mark, g.rng.random_ratio(4, 5).then(|| "1".into()))]
     }),
     (25, |g, w, s| {
-        let (folder, names) = (g.directory(w, s), Vec::from_iter(g.names.choose_multiple(&mut g.rng, 3).cloned()));
+        let (folder, names) =
+            (g.directory(w, s), Vec::from_iter(g.names.choose_multiple(&mut g.rng, 3).cloned()));
         names.iter().map(|name| Act::Write(join(&folder, name), g.text())).collect()
     }),
     (10, |g, w, s| {

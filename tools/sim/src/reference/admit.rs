@@ -38,9 +38,11 @@ fn places(entry: &Entry) -> impl Iterator<Item = &Place> {
 }
 
 fn follows(rules: NameRules, entry: &Entry, earlier: &Entry) -> bool {
-    let (after, before) = (entry.after().cloned().unwrap_or_default(), earlier.after().cloned().unwrap_or_default());
+    let (after, before) =
+        (entry.after().cloned().unwrap_or_default(), earlier.after().cloned().unwrap_or_default());
     let is_removed = |dir: ObjectId| entry.ops.iter().any(|op| op.seen.object == dir && is_removal(op));
-    let is_touched = |old: &Place| places(entry).any(|it| it.parent == old.parent && rules.same(&it.name, &old.name));
+    let is_touched =
+        |old: &Place| places(entry).any(|it| it.parent == old.parent && rules.same(&it.name, &old.name));
     let overlaps = changes(earlier).any(|old| changes(entry).any(|op| op.seen.object == old.seen.object))
         || places(earlier).any(|old| is_touched(old) || is_removed(old.parent))
         || before.units.iter().any(|unit| after.units.contains(unit));
@@ -52,19 +54,31 @@ fn follows(rules: NameRules, entry: &Entry, earlier: &Entry) -> bool {
 
 fn needs(entry: &Entry) -> Vec<Seen> {
     let after = entry.after().cloned().unwrap_or_default();
-    let does = |op: &Op, is_it: fn(&Op) -> bool| entry.ops.iter().any(|it| it.seen.object == op.seen.object && is_it(it));
-    let is_lasting = |op: &&Op| !(does(op, is_removal) && does(op, |it| matches!(it.action, Action::Create { .. })));
-    if after.units.is_empty() && after.versions.is_empty() && changes(entry).filter(is_lasting).all(|op| op.made().is_some()) {
+    let does = |op: &Op, is_it: fn(&Op) -> bool| {
+        entry.ops.iter().any(|it| it.seen.object == op.seen.object && is_it(it))
+    };
+    let is_lasting =
+        |op: &&Op| !(does(op, is_removal) && does(op, |it| matches!(it.action, Action::Create { .. })));
+    if after.units.is_empty()
+        && after.versions.is_empty()
+        && changes(entry).filter(is_lasting).all(|op| op.made().is_some())
+    {
         return Vec::new();
     }
-    let own = entry.ops.iter().filter(is_lasting).filter_map(|op| op.made().or(is_move(op).then_some(op.seen)));
+    let own =
+        entry.ops.iter().filter(is_lasting).filter_map(|op| op.made().or(is_move(op).then_some(op.seen)));
     let is_removed = |seen: &Seen| entry.ops.iter().any(|op| op.seen == *seen && is_removal(op));
     own.chain(after.versions).filter(|seen| !is_removed(seen)).collect()
 }
 
 impl Reference {
     /// Those of `waiting` that must go on waiting. This has had all entries applied.
-    pub fn still_held(&self, rules: NameRules, waiting: &[&Entry], is_here: impl Fn(Seen) -> bool) -> BTreeSet<EntryId> {
+    pub fn still_held(
+        &self,
+        rules: NameRules,
+        waiting: &[&Entry],
+        is_here: impl Fn(Seen) -> bool,
+    ) -> BTreeSet<EntryId> {
         let mut held: Vec<&Entry> = Vec::new();
         loop {
             let is_admitted = |deed: Deed| held.iter().all(|entry| entry.id != deed.entry);
@@ -79,16 +93,23 @@ impl Reference {
         }
     }
 
-    fn is_there(&self, seen: Seen, is_here: impl Fn(Seen) -> bool, is_admitted: impl Fn(Deed) -> bool) -> bool {
+    fn is_there(
+        &self,
+        seen: Seen,
+        is_here: impl Fn(Seen) -> bool,
+        is_admitted: impl Fn(Deed) -> bool,
+    ) -> bool {
         if self.versions.get(&seen.version).is_none_or(|it| it.forgotten || it.body.is_directory()) {
             return true;
         }
         let later = self.versions.iter().filter(|(id, _)| self.ancestry(**id).any(|it| it == seen.version));
         later.clone().any(|(&version, it)| {
-            let is_missing = matches!(it.bytes, Bytes::Missing | Bytes::Noticed) && self.lines[it.line].head == version;
+            let is_missing =
+                matches!(it.bytes, Bytes::Missing | Bytes::Noticed) && self.lines[it.line].head == version;
             // Of two deletes of one line, only that of the later version counts.
             let is_last = || {
-                let mut deleted = later.clone().filter(|(_, other)| other.line == it.line && other.dismissed_by.is_some());
+                let mut deleted =
+                    later.clone().filter(|(_, other)| other.line == it.line && other.dismissed_by.is_some());
                 deleted.all(|(other, _)| self.ancestry(version).any(|it| it == *other))
             };
             !it.forgotten && is_here(Seen { version, ..seen }) && is_admitted(it.made)
@@ -113,7 +134,8 @@ impl Reference {
             let Some(removal) = directory.dismissed_by else { continue };
             let mut since = order.iter().skip_while(|entry| entry.id != removal.entry);
             let removes = |entry: &Entry| entry.ops.iter().any(|op| op.seen.version == *id && is_removal(op));
-            if held.contains(&removal.entry) && since.all(|entry| held.contains(&entry.id) || !removes(entry)) {
+            if held.contains(&removal.entry) && since.all(|entry| held.contains(&entry.id) || !removes(entry))
+            {
                 directory.dismissed_by = None;
                 let arrival = &mut self.lines[directory.line].arrival;
                 (arrival.order, arrival.lamport.0) = (usize::MAX, u64::MAX);

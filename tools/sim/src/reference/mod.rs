@@ -12,8 +12,8 @@ mod show;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::{
-    Attrs, Barriers, Body, Entry, EntryId, Genesis, Lamport, Name, ObjectId, Passage, Place, Seen, SiteId, Time,
-    VersionId,
+    Attrs, Barriers, Body, Entry, EntryId, Genesis, Lamport, Name, ObjectId, Passage, Place, Seen, SiteId,
+    Time, VersionId,
 };
 use hawser_tree::ConflictKind;
 

@@ -103,7 +103,13 @@ impl Reference {
             let is_list = |name: &[u8]| !name.starts_with(b"user.") && name != MEMBER_XATTR;
             let acls: Vec<_> = xattrs.iter().filter(|(name, _)| is_list(name)).collect();
             let version = &self.versions[&id];
-            (&version.body, version.apart.then_some((version.made.lamport, version.made.site)), mode, gid, acls)
+            (
+                &version.body,
+                version.apart.then_some((version.made.lamport, version.made.site)),
+                mode,
+                gid,
+                acls,
+            )
         };
         let are_one = |ids: [VersionId; 2]| {
             let [a, b] = ids.map(|id| &self.versions[&id].attrs);

@@ -125,22 +125,41 @@ impl World {
     /// Returns those that have been admitted.
     pub(super) fn watch_arrivals(&mut self, index: SiteIndex, arrived: &[Entry]) -> Checked<Vec<Entry>> {
         let origin = self.view(index).origin();
-        self.sites[index].disk.waiting.extend(arrived.iter().map(|entry| entry.id).filter(|id| id.origin != origin));
+        self.sites[index]
+            .disk
+            .waiting
+            .extend(arrived.iter().map(|entry| entry.id).filter(|id| id.origin != origin));
         let still = self.still_waiting(index, &self.sites[index].disk.here);
         let were = std::mem::replace(&mut self.sites[index].disk.waiting, still);
         let (view, waiting) = (self.view(index), &self.sites[index].disk.waiting);
         for entry in were.iter().map(|id| self.archive.entry(*id)) {
             let must_wait = waiting.contains(&entry.id);
             let how = if must_wait { "is shown too early" } else { "waits for nothing" };
-            ensure!(view.is_held(entry.into()) == must_wait, Promise::LateBytes, "at site {index}, {entry:?} {how}");
+            ensure!(
+                view.is_held(entry.into()) == must_wait,
+                Promise::LateBytes,
+                "at site {index}, {entry:?} {how}"
+            );
         }
         let count = view.totals().held_entries;
-        ensure!(count == waiting.len() as u64, Promise::LateBytes, "site {index} counts {count} held entries");
+        ensure!(
+            count == waiting.len() as u64,
+            Promise::LateBytes,
+            "site {index} counts {count} held entries"
+        );
         let admitted = Vec::from_iter(were.difference(waiting).map(|id| self.archive.entry(*id).clone()));
-        let held = Vec::from_iter(waiting.iter().map(|id| self.archive.entry(*id).after().cloned().unwrap_or_default()));
+        let held = Vec::from_iter(
+            waiting.iter().map(|id| self.archive.entry(*id).after().cloned().unwrap_or_default()),
+        );
         self.tally.count_if(!held.is_empty(), "shown: a name as it was, until other bytes land");
-        self.tally.count_if(held.iter().any(|it| !it.units.is_empty()), "shown: a unit as it was, until all its bytes land");
-        self.tally.count_if(held.iter().any(|it| !it.entries.is_empty()), "shown: an entry waits behind another origin's");
+        self.tally.count_if(
+            held.iter().any(|it| !it.units.is_empty()),
+            "shown: a unit as it was, until all its bytes land",
+        );
+        self.tally.count_if(
+            held.iter().any(|it| !it.entries.is_empty()),
+            "shown: an entry waits behind another origin's",
+        );
         Ok(admitted)
     }
 
@@ -246,7 +265,11 @@ impl Site {
 pub(super) fn held_back(view: &View) -> Vec<Seen> {
     let awaited = Vec::from_iter(view.frozen().into_iter().filter_map(|frozen| frozen.awaited));
     let is_awaited = |seen: &Seen| view.shows_forgotten(seen.object) || awaited.contains(&seen.object);
-    let held = view.held().filter(|held| held.objects.iter().any(|id| view.shows_forgotten(*id) || awaited.contains(id)));
+    let held = view
+        .held()
+        .filter(|held| held.objects.iter().any(|id| view.shows_forgotten(*id) || awaited.contains(id)));
     let for_entries = view.awaited_by(held.map(|held| held.entry)).map(|want| want.seen);
-    BTreeSet::from_iter(view.wants(None).map(|want| want.seen).filter(is_awaited).chain(for_entries)).into_iter().collect()
+    BTreeSet::from_iter(view.wants(None).map(|want| want.seen).filter(is_awaited).chain(for_entries))
+        .into_iter()
+        .collect()
 }

@@ -136,9 +136,13 @@ impl World {
             Digest,
             "site {site} has the same tree and another digest"
         );
-        let idle =
-            [totals.incoming_files, totals.incoming_bytes, totals.unstored_files, totals.outgoing_bytes, totals.held_entries]
-                == [0; 5];
+        let idle = [
+            totals.incoming_files,
+            totals.incoming_bytes,
+            totals.unstored_files,
+            totals.outgoing_bytes,
+            totals.held_entries,
+        ] == [0; 5];
         ensure!(
             idle && view.unstored().next().is_none(),
             Convergence,

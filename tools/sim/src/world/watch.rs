@@ -379,7 +379,10 @@ impl World {
             }
             // A site may land by itself a version whose bytes it has. That it has them is checked apart.
             let is_here = |(seen, body): &(Seen, &Body)| {
-                made_here || body.bytes_apart().is_none() || view.holds_bytes_of(*seen) || view.has_landed(*seen) && view.has_shown(*seen)
+                made_here
+                    || body.bytes_apart().is_none()
+                    || view.holds_bytes_of(*seen)
+                    || view.has_landed(*seen) && view.has_shown(*seen)
             };
             disk.here.extend(entry.ops.iter().filter_map(version_made).filter(is_here).map(|(seen, _)| seen));
         }

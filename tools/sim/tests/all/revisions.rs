@@ -54,7 +54,8 @@ fn a_folder_that_is_replaced_keeps_its_files_and_never_takes_the_new_ones_name()
     let story = hears(story, &[mv("new", "pkg")]).shows(SKARV, &["pkg/", "pkg/manual=old"]);
     assert_eq!(story.0.view(SKARV).conflicts(), []);
     let story = hears(story, &[Act::Chmod("pkg".into(), 0o700)]);
-    let story = story.shows(SKARV, &["pkg/", "pkg (conflict from Bergen)/", "pkg (conflict from Bergen)/manual=old"]);
+    let story =
+        story.shows(SKARV, &["pkg/", "pkg (conflict from Bergen)/", "pkg (conflict from Bergen)/manual=old"]);
     story.settle().ends_with(&["pkg/", "pkg/manual=new"], &[]);
 }
 

@@ -656,8 +656,7 @@ fn edit_has_followed(from: &str, to: &str, mover: usize) -> Story {
 #[test]
 fn an_edit_that_is_deleted_with_an_editors_backup_stays_in_sight_of_its_author() {
     let story = edit_has_followed("f.dwg", "old/f.dwg", SKARV).at(SKARV, &[rm("old/f.dwg")]);
-    let story =
-        story.step(Step::Talk(SKARV, TERNE)).shows(TERNE, &["old/", "old/f.dwg=at sea"]);
+    let story = story.step(Step::Talk(SKARV, TERNE)).shows(TERNE, &["old/", "old/f.dwg=at sea"]);
     story.settle().shows(BERGEN, &["old/", "f.dwg=ashore", "f (conflict from Terne).dwg=at sea"]);
 }
 

@@ -44,7 +44,8 @@ fn loose_objects_stay_until_their_pack_is_here() {
 
 #[test]
 fn they_outlast_a_pack_that_never_came() {
-    let story = lands(packed(), &[]).at(BERGEN, &[write("r.git/second", "second"), write("r.git/ref", "ref"), rm("r.git/pack")]);
+    let story = lands(packed(), &[])
+        .at(BERGEN, &[write("r.git/second", "second"), write("r.git/ref", "ref"), rm("r.git/pack")]);
     let story = lands(lands(story, &["ref"]).shows(SKARV, &LOOSE), &["second"]);
     story.shows(SKARV, &["r.git/", "r.git/ref=ref", "r.git/second=second"]).settle();
 }
@@ -58,15 +59,22 @@ fn a_commit_waits_for_what_its_author_had_of_another_site() {
 
 #[test]
 fn and_for_nothing_that_its_author_lacked() {
-    let story = Story::after(&[mkdir("r.git")]).at(TERNE, &[write("r.git/a", "at sea")]).step(Step::Talk(TERNE, BERGEN));
-    lands(story.at(BERGEN, &[write("r.git/b", "ashore")]), &["ashore"]).shows(SKARV, &["r.git/", "r.git/b=ashore"]).settle();
+    let story = Story::after(&[mkdir("r.git")])
+        .at(TERNE, &[write("r.git/a", "at sea")])
+        .step(Step::Talk(TERNE, BERGEN));
+    lands(story.at(BERGEN, &[write("r.git/b", "ashore")]), &["ashore"])
+        .shows(SKARV, &["r.git/", "r.git/b=ashore"])
+        .settle();
 }
 
 #[test]
 fn what_an_absent_vessel_has_packed_is_fetched_all_the_same() {
-    let story = Story::after(&[mkdir("r.git")]).at(BERGEN, &[write("r.git/loose", "commit")]).meet(TERNE, BERGEN);
-    let story = story.at(TERNE, &[write("r.git/pack", "pack"), rm("r.git/loose")]).step(Step::Talk(TERNE, BERGEN));
-    let story = story.step(Step::Cut(TERNE, BERGEN)).at(BERGEN, &[write("r.git/next", "next")]).meet(SKARV, BERGEN);
+    let story =
+        Story::after(&[mkdir("r.git")]).at(BERGEN, &[write("r.git/loose", "commit")]).meet(TERNE, BERGEN);
+    let story =
+        story.at(TERNE, &[write("r.git/pack", "pack"), rm("r.git/loose")]).step(Step::Talk(TERNE, BERGEN));
+    let story =
+        story.step(Step::Cut(TERNE, BERGEN)).at(BERGEN, &[write("r.git/next", "next")]).meet(SKARV, BERGEN);
     story.shows(SKARV, &["r.git/", "r.git/loose=commit", "r.git/next=next"]).settle();
 }
 
@@ -86,8 +94,12 @@ fn a_unit_that_is_saved_faster_than_it_crosses_still_advances() {
     for round in 1..=24 {
         story = story.at(BERGEN, &save(round)).at(BERGEN, &save(round + 100)).step(Step::Talk(SKARV, BERGEN));
         let name = ["a", "b"][round as usize % 2];
-        let at = story.0.view(SKARV).sought(None).position(|want| want.place.name.to_string() == name).unwrap();
-        story = story.at(BERGEN, &save(round + 200)).step(Step::Fetch(SKARV, BERGEN, 1 << at)).step(Step::Land(SKARV));
+        let at =
+            story.0.view(SKARV).sought(None).position(|want| want.place.name.to_string() == name).unwrap();
+        story = story
+            .at(BERGEN, &save(round + 200))
+            .step(Step::Fetch(SKARV, BERGEN, 1 << at))
+            .step(Step::Land(SKARV));
         states.push(story.0.shown(SKARV).listing());
     }
     states.dedup();
@@ -105,7 +117,11 @@ fn a_database_waits_for_its_log_and_then_for_what_has_taken_that_in() {
 #[test]
 fn two_sites_changes_to_a_shapefile_leave_two_whole_layers() {
     let before = [write("w.shp", "shapes"), write("w.dbf", "rows"), write("w.prj", "projection")];
-    let race = Race { before: &before, skarv: &[write("w.shp", "fewer shapes")], terne: &[write("w.dbf", "wider rows")] };
+    let race = Race {
+        before: &before,
+        skarv: &[write("w.shp", "fewer shapes")],
+        terne: &[write("w.dbf", "wider rows")],
+    };
     for story in [race.skarv_first(), race.terne_first()] {
         let mut layers = std::collections::BTreeMap::<_, Vec<_>>::new();
         for node in story.0.shown(BERGEN).nodes().skip(1) {
@@ -152,7 +168,10 @@ fn take_turns(seed: u64) {
             story = story.step(step.clone());
             states.push(documents(&story, writer));
             let shown = documents(&story, LUNDE);
-            assert!(states.contains(&shown), "seed {seed}: after {step:?} Lunde shows {shown:?}, and not one of {states:?}");
+            assert!(
+                states.contains(&shown),
+                "seed {seed}: after {step:?} Lunde shows {shown:?}, and not one of {states:?}"
+            );
         }
     }
     story.settle();
@@ -169,7 +188,9 @@ fn seeds_with_units_keep_every_promise() {
     if let Some(failure) = report.failures.into_iter().next() {
         panic!("{}", failure.shrunk());
     }
-    for name in ["shown: a unit as it was, until all its bytes land", "shown: an entry waits behind another origin's"] {
+    for name in
+        ["shown: a unit as it was, until all its bytes land", "shown: an entry waits behind another origin's"]
+    {
         assert!(report.tally.get(name) > 0, "this never happened: {name}");
     }
 }

@@ -37,7 +37,8 @@ impl Tree<'_> {
             };
             let ended = held.steps.iter().filter(|step| matches!(step, Step::Saves(..) | Step::Removes(..)));
             let is_in_cut = |seen: &Seen| {
-                let found = view.decoded(seen.object).object.as_ref().and_then(|object| view.find(object, *seen));
+                let found =
+                    view.decoded(seen.object).object.as_ref().and_then(|object| view.find(object, *seen));
                 found.is_some_and(|found| found.version.lamport <= cut)
             };
             for seen in Vec::from_iter(ended.map(Step::seen).filter(is_in_cut)) {
@@ -49,7 +50,9 @@ impl Tree<'_> {
             let Some(held) = self.view().held_entry(*at) else { continue };
             for unit in &held.after.units {
                 let lane = Lane::Unit(*unit);
-                if let (Some(Tip { last, .. }), None) = (self.view().tip(&lane, at.origin), self.view().cut_of(*unit, &held)) {
+                if let (Some(Tip { last, .. }), None) =
+                    (self.view().tip(&lane, at.origin), self.view().cut_of(*unit, &held))
+                {
                     self.txn.put(Table::Locked, lane.tip_key(at.origin), &Tip { last, cut: Some(last) });
                 }
             }
@@ -58,7 +61,10 @@ impl Tree<'_> {
 
     /// Keeps a version wanted, or in stock, until `held` is admitted. That entry's row is the caller's to store.
     pub(super) fn pin(&mut self, seen: Seen, held: &mut HeldEntry) {
-        if held.pins.contains(&seen) || self.view().content_of(seen).is_none() || self.view().is_plainly_there(seen) {
+        if held.pins.contains(&seen)
+            || self.view().content_of(seen).is_none()
+            || self.view().is_plainly_there(seen)
+        {
             return;
         }
         held.pins.push(seen);

@@ -82,7 +82,9 @@ impl View<'_> {
         // A directory goes after all that has left it.
         for step in held.steps.iter().filter(|step| matches!(step, Step::Removes(..))) {
             let id = step.seen().object;
-            if step.seen().version == id.0 && self.decoded(id).object.as_ref().is_none_or(|it| it.is_directory()) {
+            if step.seen().version == id.0
+                && self.decoded(id).object.as_ref().is_none_or(|it| it.is_directory())
+            {
                 let prefix = Lane::Name(id, Vec::new()).tip_key(origin);
                 let rows = self.rows.scan(Table::Locked, prefix.as_ref(), prefix.as_ref());
                 tips.extend(rows.map(|(_, row)| decode_row::<Tip>(Table::Locked, &row)));
@@ -110,7 +112,8 @@ impl View<'_> {
 
     /// The lanes in which any entry may have to wait for these `steps`. In the others only their versions matter.
     fn lanes_changed(&self, steps: &[Step]) -> BTreeSet<Lane> {
-        let objects = steps.iter().filter(|step| step.made().is_none()).map(|step| Lane::Object(step.seen().object));
+        let objects =
+            steps.iter().filter(|step| step.made().is_none()).map(|step| Lane::Object(step.seen().object));
         objects.chain(steps.iter().filter_map(Step::left).map(|place| self.lane_at(place))).collect()
     }
 }
@@ -118,7 +121,8 @@ impl View<'_> {
 impl Tree<'_> {
     pub(super) fn join_lanes(&mut self, held: &HeldEntry) {
         for lane in self.view().lanes_of(&held.steps, &held.after.units) {
-            let earlier = matches!(lane, Lane::Unit(_)).then(|| self.view().tip(&lane, held.at.origin)).flatten();
+            let earlier =
+                matches!(lane, Lane::Unit(_)).then(|| self.view().tip(&lane, held.at.origin)).flatten();
             let tip = Tip { last: held.at.lamport, cut: earlier.and_then(|tip| tip.cut) };
             self.txn.put(Table::Locked, lane.tip_key(held.at.origin), &tip);
         }
@@ -136,12 +140,17 @@ impl Tree<'_> {
     pub(super) fn note_witnessed(&mut self, held: &HeldEntry) {
         for lane in held.after.units.iter().copied().map(Lane::Unit) {
             let mut entries = self.view().witnessed(&lane);
-            entries.retain(|it| !held.after.entries.contains(it) && (it.origin != held.at.origin || *it > held.at));
+            entries.retain(|it| {
+                !held.after.entries.contains(it) && (it.origin != held.at.origin || *it > held.at)
+            });
             entries.extend(entries.iter().all(|it| it.origin != held.at.origin).then_some(held.at));
             self.put_witnessed(&lane, entries);
         }
         if held.after != Default::default() || !held.needs().is_empty() {
-            self.view().lanes_changed(&held.steps).iter().for_each(|lane| self.put_witnessed(lane, vec![held.at]));
+            self.view()
+                .lanes_changed(&held.steps)
+                .iter()
+                .for_each(|lane| self.put_witnessed(lane, vec![held.at]));
         }
     }
 

@@ -247,7 +247,8 @@ impl Tree<'_> {
     /// Returns the objects whose moves and removals must now be worked out again.
     pub fn admit(&mut self, may_catch_up: bool) -> BTreeSet<ObjectId> {
         let Stirred { arrived, objects, stocked, .. } = std::mem::take(&mut self.touched.stirred);
-        let watched = self.view().map(&Vec::from_iter(objects), |view, id| view.watchers_of(Blocker::Object(*id)));
+        let watched =
+            self.view().map(&Vec::from_iter(objects), |view, id| view.watchers_of(Blocker::Object(*id)));
         let mut due = VecDeque::from_iter(arrived.iter().copied().map(Due::Entry));
         due.extend(watched.into_iter().flatten());
         let mut looks = LOOKS_PER_COMMAND + 2 * due.len();
@@ -271,7 +272,9 @@ impl Tree<'_> {
         let entries = Vec::from_iter(rows.map(|(_, row)| decode_row(Table::Locked, &row)));
         for held in entries {
             let HeldEntry { steps, after, .. } = &held;
-            self.note_adopted(steps.iter().map(Step::seen).chain(after.versions.clone()).map(|seen| seen.object));
+            self.note_adopted(
+                steps.iter().map(Step::seen).chain(after.versions.clone()).map(|seen| seen.object),
+            );
             self.let_through(held, &mut VecDeque::new());
         }
         std::mem::take(&mut self.touched.stirred.let_through)

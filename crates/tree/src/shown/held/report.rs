@@ -22,7 +22,11 @@ pub struct Held {
 impl From<HeldEntry> for Held {
     fn from(HeldEntry { at, steps, .. }: HeldEntry) -> Self {
         let objects = BTreeSet::from_iter(steps.iter().map(|step| step.seen().object));
-        Self { entry: at, objects: objects.into_iter().collect(), named: steps.iter().flat_map(Step::places).cloned().collect() }
+        Self {
+            entry: at,
+            objects: objects.into_iter().collect(),
+            named: steps.iter().flat_map(Step::places).cloned().collect(),
+        }
     }
 }
 
@@ -30,6 +34,16 @@ impl Held {
     /// The places where it changes something.
     pub fn places(&self, view: &View) -> impl Iterator<Item = Place> {
         self.named.iter().cloned().chain(self.objects.iter().flat_map(|id| view.places_of(*id)))
+    }
+
+    /// Where its objects are in `reader`'s listings, or are going to be. Other names may have been private.
+    pub fn places_listed_for(&self, view: &View, reader: Reader) -> Vec<Place> {
+        let mut places = Vec::new();
+        for record in self.objects.iter().map(|id| view.decoded(*id)) {
+            let listed = record.shown().iter().filter(|face| !view.is_unlisted_for(face.ino, reader));
+            places.extend(listed.map(|face| &face.place).chain(record.living().map(|it| &it.place)).cloned());
+        }
+        places
     }
 }
 
@@ -60,13 +74,15 @@ impl View<'_> {
         let mut due = Vec::from_iter(entries);
         let (mut met, mut objects) = (BTreeSet::new(), BTreeSet::new());
         let next = move || {
-            let Some(held) = Some(due.pop()?).filter(|at| met.insert(*at)).and_then(|at| self.held_entry(at)) else {
+            let Some(held) = Some(due.pop()?).filter(|at| met.insert(*at)).and_then(|at| self.held_entry(at))
+            else {
                 return Some(Vec::new());
             };
             due.extend(&held.follows);
             let mut wants = Vec::new();
             for (seen, ways) in self.unmet_needs(&held) {
-                let lacking = if objects.insert(seen.object) { self.wants_of(seen.object) } else { Vec::new() };
+                let lacking =
+                    if objects.insert(seen.object) { self.wants_of(seen.object) } else { Vec::new() };
                 let is_later = |want: &Want| want.seen == seen || self.is_made_from(want.seen.version, seen);
                 for want in lacking.into_iter().filter(is_later) {
                     due.push(EntryRef { lamport: want.lamport, origin: want.seen.version.origin });
@@ -95,7 +111,9 @@ impl View<'_> {
             return false;
         };
         let record = self.decoded(id);
-        let Some((admitted, face)) = record.admitted.as_ref().zip(record.shown().iter().find(|it| it.ino == ino)) else {
+        let Some((admitted, face)) =
+            record.admitted.as_ref().zip(record.shown().iter().find(|it| it.ino == ino))
+        else {
             return false;
         };
         let branch = self.branch_of(face.seen).filter(|it| it.place != face.place || it.dismissed.is_some());

@@ -74,7 +74,8 @@ impl View<'_> {
         let by = held.at;
         let follows = held.follows.iter().map(|earlier| Demand { by, version: None, ways: vec![*earlier] });
         let needs = held.needs().into_iter();
-        let needs = needs.filter_map(|seen| Some(Demand { by, version: Some(seen), ways: self.ways_to(seen)? }));
+        let needs =
+            needs.filter_map(|seen| Some(Demand { by, version: Some(seen), ways: self.ways_to(seen)? }));
         let mut demands = Vec::from_iter(follows.chain(needs));
         demands.sort_by_key(|demand| demand.ways.is_empty());
         demands
@@ -105,9 +106,12 @@ impl View<'_> {
 
     /// `lacking` has each version that was not there, with the entry that needed it.
     fn lack_of(&self, first: EntryRef, lacking: &[(EntryRef, Seen)]) -> Lack {
-        let (own, others): (Vec<_>, Vec<_>) = lacking.iter().partition(|(by, _)| by.origin.site == first.origin.site);
-        let is_at_sea = |(_, seen): &(EntryRef, Seen)| self.decoded(seen.object).incoming().any(|it| !it.head.stored);
-        let stranded = own.into_iter().map(|(_, seen)| seen).filter(|seen| self.ways_to(*seen) != Some(Vec::new()));
+        let (own, others): (Vec<_>, Vec<_>) =
+            lacking.iter().partition(|(by, _)| by.origin.site == first.origin.site);
+        let is_at_sea =
+            |(_, seen): &(EntryRef, Seen)| self.decoded(seen.object).incoming().any(|it| !it.head.stored);
+        let stranded =
+            own.into_iter().map(|(_, seen)| seen).filter(|seen| self.ways_to(*seen) != Some(Vec::new()));
         Lack {
             objects: lacking.iter().map(|(_, seen)| seen.object).collect(),
             stranded: if others.iter().any(is_at_sea) { stranded.collect() } else { Vec::new() },

@@ -270,6 +270,10 @@ impl Puller {
                 && let Some(wanted) = self.intake.fresh.pop(now, class)
             {
                 let Some(wanted) = wants.still(wanted.seen) else { continue };
+                // The newest goes first here, so a file that is saved all the time would never get to that one.
+                if let Some(pinned) = wants.pinned_before(&wanted).filter(|it| self.has_room(it.class())) {
+                    self.take_on(now, pinned, pinned.class());
+                }
                 self.take_on(now, wanted, class);
                 // It waits for any earlier version that is on its way, and that must not wait for the backlog.
                 let is_behind = |job: &Job| {

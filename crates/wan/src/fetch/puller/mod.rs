@@ -58,6 +58,11 @@ pub trait Wants {
         Vec::new()
     }
 
+    /// An earlier version of the same file, without which held entries cannot be shown.
+    fn pinned_before(&self, _: &Wanted) -> Option<Wanted> {
+        None
+    }
+
     /// That version, unless it has landed or been superseded.
     fn still(&self, seen: Seen) -> Option<Wanted> {
         self.of(seen.object).into_iter().find(|wanted| wanted.seen == seen)
