@@ -16,7 +16,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 
 - [The conflict rules](conflict-rules.md)
 - [Two members of a group make the same folder](group-folders.md)
-- [Keeping the old revision until the new is here](revisions.md)
+- [What shows while bytes are on their way](arrivals.md), which replaces the mechanism of [keeping the old revision](revisions.md)
 - [Appending at two sites](appending-at-two-sites.md)
 - [An attribute holds a set of values](sets-of-values.md)
 - [A save claims its name; it does not move the other versions away](claims.md)

@@ -1,5 +1,7 @@
 # Keeping the old revision until the new is here
 
+The guess is still made, but by the author, and the delete now waits as [any entry does](arrivals.md).
+
 ## The problem
 
 Bergen saves `hull_v2.dwg` and removes `hull_v1.dwg`. The delete is a few bytes and the drawing is megabytes, so a vessel whose link dropped in between had neither, perhaps for weeks.

@@ -629,3 +629,20 @@ Each **awaits a verdict**. All needed a save that is refused after its writes we
 | `retiring-is-refused-for-versions-site-never-had`, `retiring-is-refused-for-what-third-site-gave-up` | They demanded the guess that an absent site lacks what a full disk has given up, which is K17. With the same story they now demand a refusal that names exactly those versions, and that `--lose-history` then works. The controls still demand a retirement with no flag | Awaits a verdict |
 | Five assertions in `content/tests/store/recovery.rs` | They ask `prove` where they asked `find_damage_in`, and expect the same | Awaits a verdict |
 | `new-disk-in-site-of-two-never-catches-up` | It ended at the advice to recover. It now follows that, and goes on to its verdict | Awaits a verdict |
+
+## With held entries
+
+Each of these demanded that a change shows ahead of bytes which it [now waits for](arrivals.md). Stories, loads and seeds are unchanged, unless the row says otherwise.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's `LateBytes` | It no longer excuses a third site. It takes what the author had at a name from the author's tree, and the held entries must equal the reference's. Its tally has another name | Awaits a verdict |
+| The simulator's check of the indexes, and `is_only_history` | A pinned version counts as wanted, and `After` as no change | Awaits a verdict |
+| `renamed-copys-saves-show-under-originals-name` | It needed the rename and the later save to show before the original's bytes. It now demands that exactly the old file shows meanwhile, that `status` says why, and that both files are right afterwards | Awaits a verdict |
+| `withheld-version-escapes` | Its moves now wait, so it runs in a fleet at level 4, with the same steps and verdict. `moved-file-waits-for-its-cleaned-version` plays two of its three ways at level 5 | Awaits a verdict |
+| `conflicts::a_site_shows_what_it_had…`, `privacy::what_was_deleted_or_saved_over…` | The file stays at its old place until the moved version has landed | Awaits a verdict |
+| `resolving::the_original_is_kept…` | It ends with one more copy. Skarv deleted that before it was shown that Bergen had moved it aside | Awaits a verdict |
+| `revisions::it_gives_way_to_a_file_that_wants_its_name` | Now `a_file_that_wants_its_name_waits_with_the_delete` | Awaits a verdict |
+| `revisions::a_folder_that_is_replaced…` | The old folder keeps its files under a conflict name, where it used to go | Awaits a verdict |
+| Three stories of backups in `saves`, and one in `scale` | The old file stays under its own name while its backup's entry is held, where it stood in under the backup's. One now ends with an `edit-delete` record, and one with a copy | Awaits a verdict |
+| `scripts/break-rules` | Three breaks of deleted code are gone, three of held entries are new, and six follow their code. It was not run, and seven other breaks were already out of date | Awaits a verdict |

@@ -2,13 +2,11 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (21)
+## Tried, and still open (17)
 
-- [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [first-save-through-duplicate-loses-its-name](first-save-through-duplicate-loses-its-name.md): After a crash, a program's first save through a duplicate is a copy, and the older version has the name
 - [full-lone-node-refuses-a-logs-rotation](full-lone-node-refuses-a-logs-rotation.md): On a lone node's full disk, rotating an open log fails
-- [git-gc-takes-vessels-own-commits](git-gc-takes-vessels-own-commits.md): After `git gc` ashore, a vessel's repository has no commits until the pack has arrived
 - [hidden-append-by-flag-is-misplaced](hidden-append-by-flag-is-misplaced.md): A node that cannot look at a program puts its appends by `RWF_APPEND` in conflict copies
 - [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md): A writer cannot be killed while a living program's mapping of its file waits for a silent node
 - [log-opened-otherwise-stays-at-its-site](log-opened-otherwise-stays-at-its-site.md): A log that was opened with O_TRUNC, or got O_APPEND later, stayed at its site
@@ -17,32 +15,27 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [open-appender-repeats-its-lines](open-appender-repeats-its-lines.md): A program that keeps a log open can leave its lines in both sides of a conflict
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that is paused shows an old version
 - [programs-directory-lock-holds-on-one-node](programs-directory-lock-holds-on-one-node.md): Two nodes can hold the lock on a directory that no shell has opened
-- [renamed-copy-leaves-name-missing](renamed-copy-leaves-name-missing.md): If a conflict copy is renamed before the primary has the original's bytes, the original's name is missing until they land
 - [restored-site-repeats-renamed-file](restored-site-repeats-renamed-file.md): A restored site repeats a new file that has since been renamed
 - [samba-never-answers-refused-flush](samba-never-answers-refused-flush.md): Samba never answers a flush that has failed
-- [second-git-gc-takes-vessels-own-commits](second-git-gc-takes-vessels-own-commits.md): After a second `git gc` ashore, a vessel's repository has no commits until the second pack has arrived
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [syncfs-saves-nothing](syncfs-saves-nothing.md): `sync` and `syncfs` succeed, and save nothing
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (29)
+## Open, and not reached (28)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
 - [crash-after-directory-sync-publishes-empty-file](crash-after-directory-sync-publishes-empty-file.md): A crash after the sync of a directory gives every site an empty file that nobody saved
-- [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
 - [far-chmod-refuses-owners-nfs-save](far-chmod-refuses-owners-nfs-save.md): Another site's chmod refuses the owner's save through NFS
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
 - [mirror-at-restored-site-keeps-what-source-closed](mirror-at-restored-site-keeps-what-source-closed.md): If the whole site that runs `import --mirror` is put back from old disks, later passes can leave open what the source has closed
 - [mirror-brings-lost-file-back-in-the-open](mirror-brings-lost-file-back-in-the-open.md): A mirror brings a lost file back where the source no longer has it
 - [mirror-takes-dismissed-loss-for-delete](mirror-takes-dismissed-loss-for-delete.md): A mirror takes a lost file whose record is closed for a deleted one
-- [move-beside-copy-waits-for-absent-vessel](move-beside-copy-waits-for-absent-vessel.md): If a file has a conflict copy, an absent vessel's edit still hides an office's move of it
 - [nfs-listing-of-busy-folder-fails](nfs-listing-of-busy-folder-fails.md): Through NFS, listing a folder failed if a file in it was deleted meanwhile
 - [nfs-listing-skips-and-repeats-names](nfs-listing-skips-and-repeats-names.md): Through NFS, the listing of a busy folder left names out and repeated others
 - [nfs-truncation-counts-as-roots](nfs-truncation-counts-as-roots.md): Emptying a file through NFS counts as root's doing, so `restore --by USER` undoes nothing and succeeds
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
-- [opened-database-lands-without-its-log](opened-database-lands-without-its-log.md): A database that is opened while its log is on its way lacks commits at other sites until it has crossed again
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
 - [pause-hides-new-file-until-saved](pause-hides-new-file-until-saved.md): After a pause, a file that was only created has no name until it is saved
 - [rename-during-pause-parts-file-from-its-save](rename-during-pause-parts-file-from-its-save.md): A rename during a pause parts a file from its save
@@ -51,14 +44,16 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [samba-old-connection-undoes-later-save](samba-old-connection-undoes-later-save.md): An old Samba connection undoes a later save
 - [samba-save-after-lost-connection-gets-the-halfs-bytes](samba-save-after-lost-connection-gets-the-halfs-bytes.md): A Samba client's next save gets the bytes of the half that it had abandoned
 - [samba-write-lands-on-its-own-earlier-write](samba-write-lands-on-its-own-earlier-write.md): A Samba client's write lands on its own earlier write
-- [saved-copy-lets-old-copy-into-the-name](saved-copy-lets-old-copy-into-the-name.md): If a new conflict copy is saved again, an old one can show under the file's name while a newer version is on its way
+- [simulated-deleted-file-returns-when-draft-is-sealed](simulated-deleted-file-returns-when-draft-is-sealed.md): In the simulator, a file that was moved and deleted shows again when that draft is sealed
+- [simulated-resolve-is-refused-while-copy-is-locked](simulated-resolve-is-refused-while-copy-is-locked.md): In the simulator, `resolve --keep original` is refused while the copy is locked, if another site's change waits for that lock
+- [simulated-restored-site-saves-into-wrong-place](simulated-restored-site-saves-into-wrong-place.md): In the simulator, a restored site with no retention shows a file under another name than the reference
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [twice-renamed-backup-hides-file](twice-renamed-backup-hides-file.md): A file that gets two backup names in turn is missing elsewhere until its bytes arrive
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (866)
+## Fixed (874)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -160,6 +155,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [console-calls-backlog-nothing](console-calls-backlog-nothing.md): The console said "nothing" of files that were on their way
 - [console-key-to-local-user](console-key-to-local-user.md): A local user could take the console's key
 - [console-page-goes-stale-or-leads-nowhere](console-page-goes-stale-or-leads-nowhere.md): A page stopped changing, and a badge or a refusal did not lead to its file
+- [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
 - [copied-log-goes-into-another-sites-database](copied-log-goes-into-another-sites-database.md): A log that is copied in goes into another site's database
 - [copy-moved-over-file-leaves-that-name-missing](copy-moved-over-file-leaves-that-name-missing.md): A file that a conflict copy had replaced was missing
 - [copy-of-a-copy-has-no-record](copy-of-a-copy-has-no-record.md): A file had a conflict copy's name, and no conflict listed it
@@ -184,6 +180,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [damaged-old-version-blocks-wait-behind-pause](damaged-old-version-blocks-wait-behind-pause.md): A damaged old version blocks `wait` behind a pause
 - [damaged-save-at-primary-blocks-waits](damaged-save-at-primary-blocks-waits.md): A save that is partly damaged at the primary holds up other sites' waits
 - [damaged-unapplied-entry-stops-lone-node](damaged-unapplied-entry-stops-lone-node.md): A bad bit in a recent log entry stops a lone node after a power cut
+- [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
 - [database-copy-is-parted-from-its-hot-journal](database-copy-is-parted-from-its-hot-journal.md): Another site's empty journal kept a database from being recovered
 - [database-is-shown-with-its-successors-log](database-is-shown-with-its-successors-log.md): A database was shown beside the log of its next version
 - [database-reader-dies-of-sigbus](database-reader-dies-of-sigbus.md): A reader of a database in WAL mode dies of SIGBUS
@@ -265,6 +262,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [full-disk-refuses-a-logs-rotation](full-disk-refuses-a-logs-rotation.md): On a full disk, rotating an open log fails
 - [full-primary-stops-all-sharing](full-primary-stops-all-sharing.md): A full disk at the primary stopped the other sites from sharing
 - [git-broken-by-conflict-copy](git-broken-by-conflict-copy.md): A conflict copy of a branch broke git at every site
+- [git-gc-takes-vessels-own-commits](git-gc-takes-vessels-own-commits.md): After `git gc` ashore, a vessel's repository has no commits until the pack has arrived
 - [glance-and-closed-flag-pass-for-reading](glance-and-closed-flag-pass-for-reading.md): A stale editor that first patched the header through another open saved with no copy or record
 - [glance-and-synced-flag-pass-for-reading](glance-and-synced-flag-pass-for-reading.md): A stale editor that first syncs a flag in the header saves with no copy
 - [glance-passes-for-reading](glance-passes-for-reading.md): An editor that has read one byte of another site's version saves over it with no copy
@@ -425,6 +423,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [mistyped-level-beside-module-silences-errors](mistyped-level-beside-module-silences-errors.md): A mistyped log level still silenced errors beside a module
 - [mistyped-log-level-silences-every-error](mistyped-log-level-silences-every-error.md): A mistyped log level silenced every error
 - [mount-over-data-directory-hangs](mount-over-data-directory-hangs.md): A node that was mounted over its own data hung
+- [move-beside-copy-waits-for-absent-vessel](move-beside-copy-waits-for-absent-vessel.md): If a file has a conflict copy, an absent vessel's edit still hides an office's move of it
 - [move-over-a-file-deletes-its-copy](move-over-a-file-deletes-its-copy.md): Moving an old file over a name deleted a conflict copy of that name
 - [move-over-a-file-hides-its-name](move-over-a-file-hides-its-name.md): After `mv new old`, a site that lacked the new bytes showed neither
 - [move-over-a-file-passes-for-roots-delete](move-over-a-file-passes-for-roots-delete.md): A move over a file passed for root's delete
@@ -495,6 +494,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [open-file-withholds-its-save](open-file-withholds-its-save.md): A close did not reach other sites while a duplicate of its descriptor stayed open
 - [open-folder-refuses-other-nodes-stream](open-folder-refuses-other-nodes-stream.md): An open folder refuses another node's stream
 - [open-log-lost-on-clean-stop](open-log-lost-on-clean-stop.md): A log that stayed open was lost at a clean stop
+- [opened-database-lands-without-its-log](opened-database-lands-without-its-log.md): A database that is opened while its log is on its way lacks commits at other sites until it has crossed again
 - [opened-home-shows-what-was-deleted-in-private](opened-home-shows-what-was-deleted-in-private.md): Opening a home folder showed what had been deleted there in private
 - [opening-a-database-outruns-its-commit](opening-a-database-outruns-its-commit.md): Opening up a database let others read rows that had been deleted
 - [opening-a-folder-opens-its-past](opening-a-folder-opens-its-past.md): Opening a folder opened what had been deleted or saved over in it
@@ -598,6 +598,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rename-of-reopened-temporary-empties-the-file](rename-of-reopened-temporary-empties-the-file.md): A file from `mktemp` that was renamed over another before its close showed empty at other sites, and stayed so after a crash
 - [rename-through-alias-leaves-old-working-directory](rename-through-alias-leaves-old-working-directory.md): `getcwd` keeps a folder's old name after a rename beneath another spelling
 - [rename-to-backup-hides-earlier-save](rename-to-backup-hides-earlier-save.md): A file that is saved and then renamed to a backup's name is missing until its bytes arrive
+- [renamed-copy-leaves-name-missing](renamed-copy-leaves-name-missing.md): If a conflict copy is renamed before the primary has the original's bytes, the original's name is missing until they land
 - [renamed-copys-saves-show-under-originals-name](renamed-copys-saves-show-under-originals-name.md): A renamed copy's saves showed under the original's name
 - [renamed-database-leaves-commits-behind](renamed-database-leaves-commits-behind.md): A database that is renamed while open leaves its commits behind
 - [renamed-draft-hides-its-first-sealing](renamed-draft-hides-its-first-sealing.md): A restored site that renamed a draft left other sites without that file for a while
@@ -766,11 +767,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [save-repeated-after-failed-sync-is-lost](save-repeated-after-failed-sync-is-lost.md): A save that was repeated after a failed sync was confirmed, and never reached the disk
 - [save-under-absent-vessels-version-never-commits](save-under-absent-vessels-version-never-commits.md): A save stays tentative, and `wait` hangs, while only an absent vessel has the bytes of the next version
 - [save-under-other-spelling-undoes-move](save-under-other-spelling-undoes-move.md): A save under another spelling undoes another site's move
+- [saved-copy-lets-old-copy-into-the-name](saved-copy-lets-old-copy-into-the-name.md): If a new conflict copy is saved again, an old one can show under the file's name while a newer version is on its way
 - [saved-copy-takes-originals-name](saved-copy-takes-originals-name.md): A file that was saved under the name of a conflict copy which had just been renamed took the original's name
 - [saves-to-displaced-file-vanish](saves-to-displaced-file-vanish.md): Saves to a file that had become a conflict copy went nowhere
 - [saves-to-open-log-never-reach-history](saves-to-open-log-never-reach-history.md): Lines saved to a file that a job holds open never reach the history, so a delete loses them
 - [scratch-drawings-raise-destruction](scratch-drawings-raise-destruction.md): Hundreds of short-lived scratch drawings raise a false `destruction` alarm
 - [script-with-mktemp-leaves-no-copy](script-with-mktemp-leaves-no-copy.md): A stale script left no copy if `mktemp` had created the file that it wrote
+- [second-git-gc-takes-vessels-own-commits](second-git-gc-takes-vessels-own-commits.md): After a second `git gc` ashore, a vessel's repository has no commits until the second pack has arrived
 - [second-lone-disk-runs-as-twin](second-lone-disk-runs-as-twin.md): A disk from a site's second time with one node ran as a twin
 - [second-node-founds-twin-site-and-deletes-saves](second-node-founds-twin-site-and-deletes-saves.md): A second node founded its site again, and had unsent saves deleted
 - [second-renumbering-makes-needless-copy](second-renumbering-makes-needless-copy.md): A second renumbering beside an editor that made the first leaves a needless copy

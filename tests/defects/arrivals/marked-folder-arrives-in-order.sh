@@ -21,7 +21,7 @@ for folder in marked plain unmarked; do
     must save "$B/$folder/index" north.tif
 done
 for folder in plain unmarked; do within 60 grep -q north "$S/$folder/index" || shows "the $folder index waits"; done
-is_waiting() { on skarv-1 status | grep -q '^Not shown  1 change, until the bytes of marked/north.tif are here'; }
+is_waiting() { on skarv-1 status | grep -q '^Not shown  2 changes, until the bytes of marked/north.tif are here'; }
 within 60 is_waiting || shows "status says: $(on skarv-1 status)"
 must lab restart skarv
 must within 60 test -d "$S/marked"
