@@ -1,0 +1,80 @@
+# What shows while bytes are on their way
+
+## The problem
+
+An entry is a few bytes and crosses at once. A version's bytes may take days. So a site showed states that no site ever had: a repository without its commits after `git gc`, a database without its log,
+a name with no file. Four mechanisms each kept one kind of object back: forks, files that another is moved over, backups, and [revisions](revisions.md). Each guessed, at the receiver, what the author had meant.
+Five patches to them were undone. They either let a later change overtake one that waited, or waited for a third site's bytes.
+
+## The rule
+
+A site holds *entries* back, not objects. **An entry waits only for bytes that its own author had.** Once it is admitted it stays so.
+
+| An entry | Waits for |
+|---|---|
+| Any that makes, saves, moves or removes something | Its origin's earlier held entries in the same *lane*: the same object, name or unit. The removal of a directory follows those on names in it |
+| | The other origins' entries that its `After` names |
+| One that moves or removes, is in a unit, or names versions | Each version that it makes, moves or names, until that is *there* |
+
+A version is there if it has landed, if a later one has or it was deleted by an entry that is admitted too, or if it is missing or forgotten. Entries that need each other are admitted together.
+The simulator's `reference/admit.rs` is this table, and excuses no third site. The site's held entries must equal its own after every step.
+
+## How it is built
+
+| Part | Where | How |
+|---|---|---|
+| What the author says | `model/src/after.rs`, `tree/src/local/after.rs` | `After` is an entry's last operation, and reaches no object. It names units, entries that the author was shown, and versions that it had at the names which it left. Most entries have none |
+| Units | `tree/src/local/units.rs`, `layers.rs` | Drafts in a unit are sealed in the order of their calls. Those of a database or shapefile linger for a second, and join |
+| Revisions and archives | `tree/src/local/revisions.rs` | The old guess, now made by the author, where it becomes a named version |
+| Holding | `tree/src/shown/held/` | A row for each held entry, and the tip of each lane. A plain save with nothing held reads no row and writes none |
+| Waking | `held/watch.rs`, `search.rs` | An entry watches what is in its way. A command looks at 256 entries besides twice those that it has brought or woken, and ticks do the rest |
+| Showing | `replica/src/replay/detour.rs` | An object with held moves or removals is folded a second time without them. Saves are in both folds, so both have the same branches. Users act on the second |
+| Busy units | `held/cut.rs` | Only a file's newest version is fetched, so a busy unit might never be whole. Once bytes have landed in vain, the versions of one state are pinned, and fetched first |
+| Rows of 0.2 | `shown/legacy.rs` | What that release had frozen stays so until its bytes land. Nothing new is frozen for bytes, but by an adoption (`shown/adopted.rs`) |
+
+Commits, digests and fetching know nothing of this. A site acknowledges no entry that it holds, so nothing that it shows is forgotten.
+
+## Options
+
+None but the last was built, so there are no numbers for them.
+
+| Option | Why not |
+|---|---|
+| Hold an entry before it is replayed | Commits, wants and the history would all wait, and the bytes are found through the replay |
+| Undo a held entry on the faces | That is the frozen row again. A later operation of another site has nothing to apply to |
+| Keep a second tree, in the order of admission | Two sites that have admitted the same entries would show different trees |
+| Group waiting objects by union-find | A group only grows, so one absent vessel would in the end hold up everything |
+| Hold moves of directories | A directory could come to be inside itself |
+| Have the opening of a folder wait for the deletes held in it | Rights would wait for bytes. A listing leaves the name out instead |
+| Hold entries, and fold around them | Built |
+
+## Wrong guesses
+
+- A draft that is split into several entries needs all its versions in each. The first part's delete otherwise ran ahead.
+- A timestamp does not name an entry: two lives of one site can use the same.
+- Barriers cannot be read while a command's directories are half replaced. They may then form a cycle.
+- Guards were made from the logged branch, so a save could carry out a move that was held.
+- Pinning was not enough for a busy unit. Fresh saves are fetched newest first, and the pinned version never had its turn. Only a real fleet showed that.
+- `status.txt` named a deleted private file that the listing hid.
+
+## Bugs that it ends
+
+- `git-gc-takes-vessels-own-commits`, `second-git-gc-takes-vessels-own-commits`: a git directory is a unit.
+- `copied-database-lands-before-its-journal`, `database-copied-over-another-lands-before-its-log`, `opened-database-lands-without-its-log`: so is a database with its companions.
+- `renamed-copy-leaves-name-missing`, `saved-copy-lets-old-copy-into-the-name`: the entry names what its author had at the name.
+- `move-beside-copy-waits-for-absent-vessel`: the move's author never had the vessel's version.
+- `gzip-takes-vessels-own-survey`: the delete names the archive.
+- `shapefile-gets-two-sites-halves`, `shapefiles-conflict-copy-cannot-be-opened`: an entry that saves one part saves all, and their copies share a tag.
+- `opened-folder-lists-deleted-private-name`: the listing leaves it out for those who could not have seen it.
+
+## What it does not do
+
+- Below level 5 nothing new is held, which is less than 0.2 did. Order is also lost where a site adopts a state.
+- Directories are made and moved at once, also in a unit. A mark covers only later changes.
+- A shapefile that takes more than a second to write may be logged in pieces. `resolve` settles each part alone.
+- A group of entries that need each other is admitted in one command, however large it is.
+- If nobody has a pinned version any more, a busy unit waits until its writer pauses.
+
+## What is left
+
+STATE
