@@ -18,7 +18,7 @@ beside keep_writing
 writer=$!
 
 last=0 steps=0 end=$((SECONDS + 150))
-while [ $steps -lt 3 ]; do
+while [ $steps -lt 6 ]; do
     [ $SECONDS -lt $end ] || shows "the vessel stays at round $last, and the office is at $(cat "$B/index")"
     index=$(cat "$S/index")
     for part in a b; do [ "$(head -n 1 "$S/$part")" -ge "$index" ] || shows "the index of round $index is ahead of $part"; done
