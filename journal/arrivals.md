@@ -77,4 +77,22 @@ None but the last was built, so there are no numbers for them.
 
 ## What is left
 
-STATE
+It is built, with its deletions, and nobody else has tried to break it yet.
+
+| What has run | Result |
+|---|---|
+| The 32 stories of these bugs and of the undone patches, once | All hold |
+| `tests/defects/arrivals`, and the two changed stories | Each holds, in one to three runs. `busy-unit-keeps-arriving` has since come to ask for six steps, not three |
+| 102 stories around the mechanism, before the last merges | 94 hold, and 6 are known failures. `withheld-version-escapes` was then changed. `damage-beyond-a-thousand-files-blocks-waits` failed four times under load. Alone it holds, but only after its `wait` has timed out, as with 0ec16ca0 |
+| Some 5,000 seeds before the last merges | Ten failed. Seven are fixed, and three are known issues, of which 0ec16ca0 has two |
+| 800 seeds after the merge of whole renames, from 0, 2^52 and 2^53 | All pass |
+
+In this order, it still needs:
+
+1. `make lint`, which has never run on it, and `hawser-formats`. The last merge has not been compiled.
+2. The simulator's whole suite, the crates' unit tests, `tests/schema`, and the e2e tests. Only parts of the first have run, before the merges.
+3. Twenty runs of each new or changed story, and then all stories. `twice-renamed-backup-hides-file` may hold now.
+4. A campaign of 100,000 seeds. About one in a thousand has failed so far.
+5. Verdicts on [the changed tests](test-changes.md#with-held-entries).
+6. `.hawser/past` dates a version by when it landed (`replica/src/log/landings.rs`). For a held one that is earlier than it was shown. This is by reading, and has no test.
+7. `Respell` and `PutBack` apply at once, like rights. No story has them beside a held entry.

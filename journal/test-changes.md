@@ -653,3 +653,7 @@ Each of these demanded that a change shows ahead of bytes which it [now waits fo
 | `revisions::a_folder_that_is_replaced…` | The old folder keeps its files under a conflict name, where it used to go | Awaits a verdict |
 | Three stories of backups in `saves`, and one in `scale` | The old file stays under its own name while its backup's entry is held, where it stood in under the backup's. One now ends with an `edit-delete` record, and one with a copy | Awaits a verdict |
 | `scripts/break-rules` | Three breaks of deleted code are gone, three of held entries are new, and six follow their code. It was not run, and seven other breaks were already out of date | Awaits a verdict |
+
+## Inode numbers at a rebuilt site
+
+| `rebuilt-site-forgets-stale-editor` | Only the setup. It used up inode numbers with empty files that never reached the log, which such files now do, so it could not be tried. It now uses another site's folders. It still demands that the directory's number has changed | Awaits a verdict |
