@@ -87,12 +87,22 @@ It is built, with its deletions, and nobody else has tried to break it yet.
 | Some 5,000 seeds before the last merges | Ten failed. Seven are fixed, and three are known issues, of which 0ec16ca0 has two |
 | 800 seeds after the merge of whole renames, from 0, 2^52 and 2^53 | All pass |
 
+**Local work has become slower.** `hawser-bench catch-up` and `hawser-bench moved-over` ran side by side on 16 cores each, three times for each commit in turn.
+A limit of 270 s ended every run, so there is no time for the catch-up, and none for a save beside 100,000 held moves. The second was still making its renames, with either program.
+
+| Stage of `catch-up`, median and range | 10ff6657, without this | 169ea3e3 |
+|---|---|---|
+| Writing the tree | 74.8 s (73.8 to 78.2) | 93.2 s (92.5 to 94.0) |
+| Working apart | 85.5 s (84.4 to 92.3) | 96.6 s (95.3 to 102.7) |
+
+That has not been profiled. The likely cause is `Units::add`, which climbs to the root and looks up names for each edit and each seal.
+
 In this order, it still needs:
 
 1. `make lint`, which has never run on it, and `hawser-formats`. The last merge has not been compiled.
 2. The simulator's whole suite, the crates' unit tests, `tests/schema`, and the e2e tests. Only parts of the first have run, before the merges.
 3. Twenty runs of each new or changed story, and then all stories. `twice-renamed-backup-hides-file` may hold now.
 4. A campaign of 100,000 seeds. About one in a thousand has failed so far.
-5. Verdicts on [the changed tests](test-changes.md#with-held-entries).
+5. That slowdown traced, both benchmarks run to their ends, and verdicts on [the changed tests](test-changes.md#with-held-entries).
 6. `.hawser/past` dates a version by when it landed (`replica/src/log/landings.rs`). For a held one that is earlier than it was shown. This is by reading, and has no test.
 7. `Respell` and `PutBack` apply at once, like rights. No story has them beside a held entry.
