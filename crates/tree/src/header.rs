@@ -65,10 +65,10 @@ pub struct Totals {
     /// Grows with each command that may have opened, closed or moved a conflict.
     pub conflict_changes: u64,
     /// Other sites' entries that [wait for bytes](crate::View::is_held).
-    #[serde(with = "Added::<7301>")]
+    #[serde(with = "hawser_model::Added::<7301>")]
     pub held_entries: u64,
     /// Rows that list some of those for a tick to look at.
-    #[serde(with = "Added::<7302>")]
+    #[serde(with = "hawser_model::Added::<7302>")]
     pub overdue_looks: u64,
 }
 
