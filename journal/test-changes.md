@@ -646,7 +646,7 @@ Each of these demanded that a change shows ahead of bytes which it [now waits fo
 | The simulator's `LateBytes` | It no longer excuses a third site. It takes what the author had at a name from the author's tree, and the held entries must equal the reference's. Its tally has another name | Awaits a verdict |
 | The simulator's check of the indexes, and `is_only_history` | A pinned version counts as wanted, and `After` as no change | Awaits a verdict |
 | `renamed-copys-saves-show-under-originals-name` | It needed the rename and the later save to show before the original's bytes. It now demands that exactly the old file shows meanwhile, that `status` says why, and that both files are right afterwards | Awaits a verdict |
-| `withheld-version-escapes` | Its moves now wait, so it runs in a fleet at level 4, with the same steps and verdict. `moved-file-waits-for-its-cleaned-version` plays two of its three ways at level 5 | Awaits a verdict |
+| `withheld-version-escapes` | Its moves now wait, so 0ec16ca0 plays its steps up to the withheld versions, and this release the rest. Steps and verdict are the same. `moved-file-waits-for-its-cleaned-version` plays two of its three ways at level 5 | Awaits a verdict |
 | `conflicts::a_site_shows_what_it_had…`, `privacy::what_was_deleted_or_saved_over…` | The file stays at its old place until the moved version has landed | Awaits a verdict |
 | `resolving::the_original_is_kept…` | It ends with one more copy. Skarv deleted that before it was shown that Bergen had moved it aside | Awaits a verdict |
 | `revisions::it_gives_way_to_a_file_that_wants_its_name` | Now `a_file_that_wants_its_name_waits_with_the_delete` | Awaits a verdict |

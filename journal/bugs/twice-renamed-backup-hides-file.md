@@ -1,5 +1,5 @@
 # A file that gets two backup names in turn is missing elsewhere until its bytes arrive
-Status: open
+Status: fixed
 
 **Found by** a new test of the history of renamed files. It is older than [that work](../whole-renames.md).
 **How it showed.** A vessel saves `hull`, renames it to `hull.old`, and later to `hull.bak`. With the log and without the bytes, the office shows nothing. That breaks P10.

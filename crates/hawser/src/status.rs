@@ -211,7 +211,7 @@ fn site(out: &mut dyn Write, report: &SiteReport) -> io::Result<()> {
         if level < Level::ARRIVALS.0 {
             writeln!(
                 out,
-                "           below {}, moves and deletes show ahead of the bytes that go with them",
+                "           units, and keeping a deleted file until its revision or archive has come, wait for {}",
                 Level::ARRIVALS
             )?;
         }

@@ -355,6 +355,7 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
         }
         Command::LandDelivered(seen) => writer.land(tree, &[*seen]),
         Command::Discard(objects) => {
+            objects.iter().for_each(|object| crate::log::landings::note_discard(tree, *object));
             let dropped: Vec<Op> = objects.iter().flat_map(|object| tree.discard(*object)).collect();
             writer.write_all(tree, &dropped);
         }

@@ -85,6 +85,7 @@ impl Writer {
         }
         let let_through = tree.admit(!self.is_for_call);
         Replay::show_admitted(tree, let_through);
+        crate::log::landings::note_latecomers(tree);
         let mut forsaken = tree.take_forsaken();
         if !forsaken.is_empty() {
             self.tail.flush(tree.txn());

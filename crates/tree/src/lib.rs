@@ -51,7 +51,7 @@ pub use shown::companion::{Companion, LOG_OF_XATTR};
 pub use shown::conflict_name::attributed_name;
 pub use shown::depth::MAX_DEPTH;
 pub use shown::frozen::Frozen;
-pub use shown::held::Held;
+pub use shown::held::{Held, Latecomers};
 pub use shown::lock_name::is_lock_name;
 pub use shown::record::Admitted;
 pub use tree::Tree;

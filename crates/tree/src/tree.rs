@@ -280,6 +280,12 @@ impl<'a> Tree<'a> {
     pub(crate) fn land_in(&mut self, old: Record, seen: Seen, ino: Option<Ino>) -> Option<OldVersion> {
         let (found, mut record) = (self.view().find(old.object.as_ref()?, seen)?, old.clone());
         let (ino, entry) = (ino.unwrap_or_else(|| self.header.next_ino()), found.version.entry());
+        if found.version.depth > 0 && !old.has_reached(found.position()) {
+            let replaced = old.depth_landed_before(found.position());
+            if replaced != Some(found.version.depth - 1) {
+                self.touched.latecomers.overtaking.push((found.version.clone(), replaced));
+            }
+        }
         if found.version.body.is_directory() || !self.view().is_held(entry) {
             record.land(found.clone(), ino);
         } else if record.stock(found.clone(), ino) && found.version.body.bytes_apart().is_some() {

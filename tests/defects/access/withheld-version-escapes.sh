@@ -8,7 +8,7 @@
 # Remedy: bytes that go on as another version are closed to all but their owner, as `restore` does it.
 . "$(dirname "$0")/../lib.sh"
 
-# From level 5 on such moves wait for their bytes. So the last release founds the fleet, and the level stays.
+# Such moves now wait for their bytes. So the last release shows them, and is upgraded before Bob does anything with them.
 must cp "${HAWSER_LAST:-$(dirname "$0")/../../../target/old/0ec16ca0}" "$T/last"
 up --hawser "$T/last" <<TOML
 [[site]]
@@ -17,7 +17,6 @@ name = "bergen"
 name = "skarv"
 link = { rate_mbit = 0.5, round_trip_ms = 50 }
 TOML
-for node in bergen-1 skarv-1; do must lab install $node "$(realpath "$HAWSER")"; must lab stop $node; must lab start $node; done
 B=$(mnt bergen-1) S=$(mnt skarv-1)
 must install -d -o 7001 -g 7001 -m 700 "$B/closed"
 must install -d -m 777 "$B/shared"
@@ -40,6 +39,8 @@ must as 7002 mv "$S/shared/other" "$S/shared/rival"
 must lab heal
 within 60 sh -c "ls '$S/shared' | grep -q 'rival (conflict'" || untried "there is no conflict"
 must lab cut skarv
+for node in bergen-1 skarv-1; do must lab install $node "$(realpath "$HAWSER")"; must lab stop $node; must lab start $node; done
+must within 60 test -d "$S/shared"
 [ "$(cat "$S"/shared/{renamed,exchanged,rival} | grep -c SECRET)" = 3 ] || untried "the vessel does not show the old versions"
 as 7002 grep -rs SECRET "$S/shared" && shows "they are not withheld"
 

@@ -7,7 +7,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use hawser_model::NameRules;
+use hawser_model::{Level, NameRules, Release};
 use serde::{Deserialize, Serialize};
 
 /// A site, by its position in the fleet.
@@ -32,6 +32,15 @@ pub struct Setup {
     pub sites: usize,
     /// Which names are the same.
     pub names: NameRules,
+    /// The fleet's level, which is never raised.
+    pub level: Level,
+}
+
+impl Setup {
+    /// A fleet at the highest level.
+    pub fn new(sites: usize, names: NameRules) -> Self {
+        Self { sites, names, level: Release::THIS.highest }
+    }
 }
 
 /// One thing that happens.
@@ -218,7 +227,12 @@ impl Step {
 
 impl fmt::Display for History {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{:?}", (self.setup.sites, self.setup.names))?;
+        match self.setup {
+            Setup { sites, names, level } if level == Release::THIS.highest => {
+                writeln!(f, "{:?}", (sites, names))?
+            }
+            Setup { sites, names, level } => writeln!(f, "{:?}", (sites, names, level.0))?,
+        }
         self.steps.iter().try_for_each(|step| writeln!(f, "{step:?}"))
     }
 }
@@ -229,7 +243,10 @@ impl FromStr for History {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let mut lines =
             text.lines().map(str::trim).filter(|line| !line.is_empty() && !line.starts_with("//"));
-        let (sites, names) = ron::from_str(lines.next().unwrap_or_default())?;
-        Ok(Self { setup: Setup { sites, names }, steps: lines.map(ron::from_str).collect::<Result<_, _>>()? })
+        let first = lines.next().unwrap_or_default();
+        let setup = ron::from_str(first)
+            .map(|(sites, names, level)| Setup { sites, names, level: Level(level) })
+            .or_else(|_| ron::from_str(first).map(|(sites, names)| Setup::new(sites, names)))?;
+        Ok(Self { setup, steps: lines.map(ron::from_str).collect::<Result<_, _>>()? })
     }
 }

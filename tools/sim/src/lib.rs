@@ -26,7 +26,7 @@ pub use check::{Checked, Promise, Violation};
 use generate::Generator;
 pub use generate::{
     APPEND_SEEDS, FEEDER_SEEDS, GROUP_SEEDS, HUB_SEEDS, LATER_SEEDS, REVISION_SEEDS, SMALL_FLEET_SEEDS,
-    THEFT_SEEDS, UNIT_SEEDS,
+    THEFT_SEEDS, UNIT_SEEDS, UPGRADE_SEEDS,
 };
 use history::History;
 use life::{TIME_LIMIT, live};

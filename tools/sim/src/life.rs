@@ -56,7 +56,7 @@ mod tests {
     #[test]
     fn a_history_that_hangs_fails() {
         let (_release, blocked) = mpsc::channel::<Step>();
-        let setup = Setup { sites: 2, names: NameRules::Exact };
+        let setup = Setup::new(2, NameRules::Exact);
         let (_, outcome) =
             live("a test".into(), setup, Duration::from_millis(100), move |_| blocked.recv().ok());
         assert_eq!(outcome.err().map(|violation| violation.promise), Some(Promise::Terminates));

@@ -3,6 +3,7 @@
 //! Invariant: only an open that cannot be a save is refused. At first it asks to read and write, neither creates nor truncates, and comes
 //! from a process that has not had the file open. So while Kari edits a drawing at sea, Ola's program gets `ETXTBSY`, which Samba
 //! passes on as a sharing violation, and offers to open it read-only. Had it loaded the drawing before, it could save as ever.
+//! The same holds after she has closed it, until her save is shown here or her site is out of reach.
 //!
 //! Many programs answer any error by making the file afresh. So whoever was refused, and has not read the file since, cannot empty it.
 
@@ -38,6 +39,15 @@ pub struct InUse {
 }
 
 impl InUse {
+    /// Stands for the notice of whoever has saved `file` at a site within reach, while this one shows an older version.
+    fn of_late_save(&self, rows: &View, file: Ino, document: Document) -> Option<Notice> {
+        let view = rows.tree();
+        let shown = view.stat(file).ok()?.seen;
+        let head = view.branch_of(shown).filter(|it| it.removal().is_none() && !it.is_missing())?.head;
+        let is_late = head.id != shown.version && self.elsewhere.contains_key(&head.by.site);
+        is_late.then_some(Notice { document, uid: head.by.uid, since: 0 })
+    }
+
     /// Other sites' notices of one file.
     pub fn elsewhere_of(&self, document: Document) -> impl Iterator<Item = (SiteId, Notice)> {
         self.elsewhere.iter().flat_map(move |(site, all)| document.among(all).map(|notice| (*site, notice)))
@@ -92,7 +102,7 @@ impl FileSystem {
         access: Access,
     ) -> Result<()> {
         let (in_use, refused) = (self.in_use(), &self.0.guard.refused);
-        if in_use.elsewhere.is_empty() && refused.lock().is_empty() {
+        if (in_use.elsewhere.is_empty() || !access.write && !access.truncate) && refused.lock().is_empty() {
             return Ok(());
         }
         let Some(key) = self.0.threads.process_of(caller.thread).zip(document(rows, file)) else {
@@ -132,12 +142,14 @@ impl FileSystem {
         earlier: Option<Refusal>,
     ) -> Option<Notice> {
         let in_use = self.in_use();
-        let (_, notice) = in_use.elsewhere_of(document).next().filter(|_| is_guarded(rows, file))?;
+        let open = in_use.elsewhere_of(document).next().map(|(_, notice)| notice);
+        let notice =
+            open.or_else(|| in_use.of_late_save(rows, file, document)).filter(|_| is_guarded(rows, file))?;
         let name = self.address_in(rows, caller, &self.reached_by(rows, file)?.0);
         let has_read = self.0.editors.lock().has_used(process, name);
         let has_open =
             !self.0.handles.those(|it| it.file.ino == file && it.process == Some(process)).is_empty();
-        let was_told = earlier.is_some_and(|it| it.notice == notice);
+        let was_told = earlier.is_some_and(|it| it.notice == notice || open.is_none());
         // As after a new connection to Samba, which is a new process.
         let user_is_editing = document.among(&in_use.here).any(|it| it.uid == caller.uid);
         (!user_is_editing && (was_told || !has_read && !has_open)).then_some(notice)

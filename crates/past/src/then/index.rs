@@ -9,7 +9,7 @@ use std::ops::RangeBounds;
 
 use hawser_model::{Action, Entry, EntryId, Lamport, Name, NameRules, ObjectId, SiteId, Time};
 use hawser_replica::{Log, Vector};
-use hawser_tree::{Stamp, View};
+use hawser_tree::{Object, Stamp, View};
 
 use super::gaps::Gaps;
 use crate::changes::{Change, What};
@@ -32,6 +32,8 @@ const MAX_TIMES: usize = 400;
 struct Mention {
     entry: EntryId,
     op: usize,
+    /// For a move, its entry's timestamp.
+    move_at: Option<Lamport>,
     second: i64,
 }
 
@@ -106,6 +108,12 @@ impl Index {
         run.filter(|(_, (last, _))| lamport <= *last).map_or(by.seconds, |(_, (_, came))| *came)
     }
 
+    /// When a change that has been held was admitted. A stamp does not say which life of its site has made it.
+    pub(super) fn admission(&self, log: &Log, by: Stamp, lamport: Lamport) -> Option<i64> {
+        let lives = self.read.heads().map(|head| head.origin).filter(|origin| origin.site == by.site);
+        lives.filter_map(|origin| log.admission(origin, lamport)).max()
+    }
+
     fn add(&mut self, entry: &Entry, second: i64, rules: NameRules) {
         self.first_second = Some(self.first_second.map_or(second, |first| first.min(second)));
         for (index, op) in entry.ops.iter().enumerate() {
@@ -124,7 +132,8 @@ impl Index {
             };
             if is_mentioned {
                 let mentions = self.mentions.entry(op.seen.object).or_insert_with(|| Vec::with_capacity(1));
-                mentions.push(Mention { entry: entry.id, op: index, second });
+                let move_at = matches!(op.action, Action::Move { .. }).then_some(entry.lamport);
+                mentions.push(Mention { entry: entry.id, op: index, move_at, second });
                 self.count += 1;
             }
             self.quarters.insert(second.saturating_sub(second.rem_euclid(QUARTER)));
@@ -182,20 +191,27 @@ impl Index {
         self.passers.range(range).flat_map(|(_, objects)| objects).copied().collect()
     }
 
-    /// An object's moves and changes of attributes that were made or came here in these `seconds`, newest first.
-    pub(super) fn changes(&self, log: &Log, object: ObjectId, seconds: impl RangeBounds<i64>) -> Vec<Change> {
+    /// An object's moves and changes of attributes that were first shown here in these `seconds`, newest first.
+    pub(super) fn changes(
+        &self,
+        log: &Log,
+        id: ObjectId,
+        object: &Object,
+        seconds: impl RangeBounds<i64>,
+    ) -> Vec<Change> {
         let read = |mention: &Mention| {
+            let may_be_held = mention.move_at.filter(|_| !object.is_directory());
+            let admitted = may_be_held.and_then(|lamport| log.admission(mention.entry.origin, lamport));
+            let second = Some(admitted.unwrap_or(mention.second)).filter(|it| seconds.contains(it))?;
             let entry = log.entry(mention.entry)?;
             Some(Change {
                 order: (entry.lamport, entry.id.origin, mention.op),
-                by: Stamp { site: entry.id.origin.site, uid: entry.uid, seconds: mention.second },
+                by: Stamp { site: entry.id.origin.site, uid: entry.uid, seconds: second },
                 seen: entry.ops.get(mention.op)?.seen,
                 what: What::of(log, &entry, mention.op)?,
             })
         };
-        let within =
-            self.mentions.get(&object).into_iter().flatten().filter(|it| seconds.contains(&it.second));
-        let mut changes = Vec::from_iter(within.filter_map(read));
+        let mut changes = Vec::from_iter(self.mentions.get(&id).into_iter().flatten().filter_map(read));
         changes.sort_unstable_by_key(|change| std::cmp::Reverse(change.order));
         changes
     }

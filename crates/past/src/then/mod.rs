@@ -12,7 +12,7 @@ mod index;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::{Attrs, Name, ObjectId, Place, Seen, Time};
+use hawser_model::{Attrs, Level, Name, ObjectId, Place, Seen, Time};
 use hawser_replica::Log;
 use hawser_tree::{Ino, Object, Reader, Version, View, attributed_name};
 
@@ -26,7 +26,7 @@ const FROM: &[u8] = b" (from ";
 const READ: u16 = 0o4;
 const SEARCH: u16 = 0o1;
 
-/// The tree at the end of one second, by this site's clock. Another site's change counts from when it came here, with its bytes.
+/// The tree at the end of one second, by this site's clock. Another site's change counts from when it was shown here.
 pub struct Then<'a> {
     /// The present.
     pub view: &'a View<'a>,
@@ -205,20 +205,29 @@ impl Then<'_> {
     fn as_it_was(&self, id: ObjectId, object: &Object, at: usize) -> Option<Former> {
         let (view, branch) = (self.view, &object.branches[at]);
         let had_come = |by, lamport| self.index.second_here(by, lamport) <= self.second;
+        let was_admitted = |by, lamport| {
+            had_come(by, lamport) && self.index.admission(self.log, by, lamport) <= Some(self.second)
+        };
         let mut rewound = Rewound::new(branch);
         // The depths beyond this had yet to land, or never did.
         let mut deepest = Some(u64::MAX);
+        // Below that level a deleted version whose bytes have been discarded looks like one that never had any.
+        let mut has_landed = branch.removal().is_some() && view.level() < Level::LANDING_TIMES;
+        // It is asked from the newest on.
         let mut was_shown = |version: &Version| {
-            if let Some(landing) = self.log.landing(version).filter(|it| it.second > self.second) {
+            let (landing, by, lamport) = (self.log.landing(version), version.by, version.lamport);
+            // A directory is made at once.
+            let is_due =
+                if object.is_directory() { had_come(by, lamport) } else { was_admitted(by, lamport) };
+            if let Some(landing) = landing.filter(|it| it.second > self.second || !is_due) {
                 deepest = deepest.min(landing.replaced);
             }
+            has_landed |= landing.is_some();
             let is_incoming = || {
-                let is_abroad = version.by.site != view.site() && version.body.bytes_apart().is_some();
-                is_abroad
-                    && branch.removal().is_none()
-                    && !view.has_landed(Seen { object: id, version: version.id })
+                let is_abroad = by.site != view.site() && version.body.bytes_apart().is_some();
+                is_abroad && !has_landed && !view.has_landed(Seen { object: id, version: version.id })
             };
-            Some(version.depth) <= deepest && had_come(version.by, version.lamport) && !is_incoming()
+            Some(version.depth) <= deepest && is_due && !is_incoming()
         };
         if id != ObjectId::ROOT && !was_shown(&branch.head) {
             let older = view.superseded(id).filter_map(|seen| view.find(object, seen));
@@ -230,7 +239,7 @@ impl Then<'_> {
         // A save that came later may have undone the delete.
         let is_deleted = branch
             .dismissed
-            .is_some_and(|it| it.depth >= rewound.state.version.depth && had_come(it.by, it.lamport));
+            .is_some_and(|it| it.depth >= rewound.state.version.depth && was_admitted(it.by, it.lamport));
         if is_deleted && (!object.is_directory() || view.inodes_of(id).is_empty()) {
             return None;
         }
@@ -239,13 +248,13 @@ impl Then<'_> {
             matches!(change.what, What::Moved { .. } | What::Pinned { .. })
                 || view.find(object, change.seen).map_or(0, |it| it.branch) == at
         };
-        let later = self.index.changes(self.log, id, self.second + 1..);
+        let later = self.index.changes(self.log, id, object, self.second + 1..);
         later.iter().filter(bears).for_each(|it| rewound.undo(it));
         // A move that had been made here may have lost to one that came later.
         if later.iter().any(|it| it.by.site != view.site() && matches!(it.what, What::Moved { .. }))
             && !object.has_forked()
         {
-            for change in self.index.changes(self.log, id, ..=self.second).into_iter().rev() {
+            for change in self.index.changes(self.log, id, object, ..=self.second).into_iter().rev() {
                 if let What::Moved { from, to } = change.what
                     && from == rewound.state.place
                 {

@@ -1,16 +1,17 @@
-//! When another site's version was first shown here. Its bytes may come hours after its entry.
+//! When another site's change was first shown here. Its bytes may come hours after its entry, and it may be held for others'.
 //!
-//! Invariant: the row lies among those of [`super::former`], under its version's entry, and so goes when that leaves the log.
+//! Invariant: each row lies among those of [`super::former`], under its entry, and so goes when that leaves the log.
 
-use hawser_model::{Level, Seen};
+use hawser_model::{EntryRef, Lamport, Level, ObjectId, Origin, Seen};
 use hawser_tree::storage::{Key, Table, load, side_by_side};
-use hawser_tree::{Tree, Version, View};
+use hawser_tree::{Latecomers, Tree, Version, View};
 use serde::{Deserialize, Serialize};
 
 use super::Log;
 
-/// No operation has such an index.
+/// No operation has such indexes.
 const LANDED: u64 = u64::MAX;
+const ADMITTED: u64 = u64::MAX - 1;
 
 /// The landing of one version.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -26,21 +27,60 @@ pub(crate) fn note(tree: &mut Tree, versions: &[Seen]) {
     if tree.view().level() < Level::LANDING_TIMES {
         return;
     }
-    let (rows, second, site) = (tree.rows(), tree.now().parts().0, tree.view().site());
+    let rows = tree.rows();
     let due = side_by_side(rows, versions, |seen| View::new(rows).awaiting_landing(*seen));
-    for (version, replaced) in due.into_iter().flatten().filter(|(it, _)| it.by.site != site) {
-        // One that was lost lands again.
-        if tree.rows().get(Table::Former, key(&version).as_ref()).is_none() {
-            tree.txn().put(Table::Former, key(&version), &Landing { second, replaced });
+    let second = tree.now().parts().0;
+    due.into_iter()
+        .flatten()
+        .for_each(|(version, replaced)| put(tree, &version, Landing { second, replaced }));
+}
+
+/// For the end of a command.
+pub(crate) fn note_latecomers(tree: &mut Tree) {
+    let (Latecomers { admitted, overtaking }, second) = (tree.take_latecomers(), tree.now().parts().0);
+    if admitted.len() + overtaking.len() == 0 || tree.view().level() < Level::LANDING_TIMES {
+        return;
+    }
+    admitted.into_iter().for_each(|entry| tree.txn().put(Table::Former, key_of_admission(entry), &second));
+    overtaking.into_iter().for_each(|(version, replaced)| put(tree, &version, Landing { second, replaced }));
+}
+
+/// Call it before an object's bytes are discarded. Nothing else would say that those which came with their entries were ever here.
+pub(crate) fn note_discard(tree: &mut Tree, id: ObjectId) {
+    if tree.view().level() >= Level::LANDING_TIMES {
+        for version in tree.view().landed_versions(id) {
+            put(tree, &version, Landing { second: i64::MIN, replaced: Some(version.depth) });
         }
     }
 }
 
+/// Only the first counts: one that was lost lands again.
+fn put(tree: &mut Tree, version: &Version, landing: Landing) {
+    if version.by.site != tree.view().site()
+        && tree.rows().get(Table::Former, key(version).as_ref()).is_none()
+    {
+        tree.txn().put(Table::Former, key(version), &landing);
+    }
+}
+
 impl Log<'_> {
-    /// `None` for this site's own, one that came with its bytes or never has, and one that landed before level 5.
+    /// `None` for this site's own, most that came with their bytes, one that never has, and one that landed before level 5.
     pub fn landing(&self, version: &Version) -> Option<Landing> {
         load(self.rows, Table::Former, key(version))
     }
+
+    /// When an entry was admitted, if it has been held. One that still is has a second that never comes.
+    pub fn admission(&self, origin: Origin, lamport: Lamport) -> Option<i64> {
+        let entry = EntryRef { lamport, origin };
+        self.view
+            .is_held(entry)
+            .then_some(i64::MAX)
+            .or_else(|| load(self.rows, Table::Former, key_of_admission(entry)))
+    }
+}
+
+fn key_of_admission(entry: EntryRef) -> Key {
+    super::former::key(entry.origin, entry.lamport).number(ADMITTED)
 }
 
 fn key(version: &Version) -> Key {

@@ -10,6 +10,7 @@
 //! - a file that is shown in a version which the fleet has forgotten, until a later one lands. That is the lot
 //!   of a site that is restored from an old backup;
 //! - at such a site, a file that an [adopted](super::adopted) state has replaced by one whose bytes are late;
+//! - below level 5, the files of an entry that comes [ahead of its bytes](super::held);
 //! - a file that goes because it was renamed over a frozen one. Its bytes would be shown nowhere.
 //!
 //! Local calls act on frozen faces as on any others. Like [deferring](crate::local), freezing is done
@@ -128,16 +129,10 @@ impl Tree<'_> {
                 self.unfreeze(Cause::Lock(ino));
             }
         }
+        self.freeze_early_entries();
         if self.header.totals.frozen > 0 {
             for file in Vec::from_iter(self.touched.events().filter_map(wanted_by)) {
-                let is_awaited = || {
-                    let record = self.view().record(file);
-                    (record.incoming().next().is_some() || record.is_held_back())
-                        && record.sealed_faces(file).is_empty()
-                };
-                if !self.view().frozen_for(Cause::Incoming(file)).is_empty() && !is_awaited() {
-                    self.unfreeze(Cause::Incoming(file));
-                }
+                self.end_waits_for_bytes_of(file);
                 self.unfreeze(Cause::Forgotten(file));
                 self.end_wait_for_revision(file);
             }
@@ -164,6 +159,35 @@ impl Tree<'_> {
         }
         self.freeze_files_renamed_over_frozen(&mut changed, &forgotten);
         changed
+    }
+
+    /// Lets go of the files that were frozen for `file`, unless they still wait for that or another.
+    fn end_waits_for_bytes_of(&mut self, file: ObjectId) {
+        let (cause, mut staying) = (Cause::Incoming(file), BTreeSet::new());
+        let waiting = self.view().frozen_for(cause);
+        if waiting.is_empty() {
+            return;
+        }
+        let record = self.view().record(file);
+        let is_blank = (record.incoming().next().is_some() || record.is_held_back())
+            && record.sealed_faces(file).is_empty();
+        for id in waiting {
+            let awaited = self
+                .view()
+                .awaited_for_entries(id)
+                .unwrap_or_else(|| is_blank.then_some(file).into_iter().collect());
+            if awaited.contains(&file) {
+                staying.insert(id);
+            } else if awaited.is_empty() {
+                self.end_wait(id);
+            }
+        }
+        if staying.is_empty() {
+            self.txn.delete(Table::Locked, cause.key());
+            self.header.totals.frozen -= 1;
+        } else {
+            self.txn.put(Table::Locked, cause.key(), &(cause, staying));
+        }
     }
 
     fn freeze_files_at_locked_names(&mut self, changed: &mut BTreeMap<ObjectId, Vec<Face>>) {
@@ -197,7 +221,14 @@ impl Tree<'_> {
         changed: &mut BTreeMap<ObjectId, Vec<Face>>,
         forgotten: &[ObjectId],
     ) {
-        while self.header.totals.frozen > 0 && !changed.is_empty() {
+        // Below level 5 a whole tree may be frozen for its bytes. What is renamed over those files has waited with them.
+        let may_hide = |view: &View| {
+            view.keeps_any() || view.rows.scan(Table::Locked, FORGOTTEN_ROW, FORGOTTEN_ROW).next().is_some()
+        };
+        while self.header.totals.frozen > 0
+            && changed.values().any(|was| !was.is_empty())
+            && may_hide(&self.view())
+        {
             let (hidden, waiting) = (self.view().bodies_behind_frozen(forgotten), changed.len());
             changed.retain(|id, was| {
                 let is_gone =
@@ -239,6 +270,11 @@ impl Tree<'_> {
     /// Shows `faces` until the locks on a file have ended.
     pub(crate) fn freeze_for_lock(&mut self, id: ObjectId, faces: Vec<Face>, lock: Ino) {
         self.freeze_as(id, faces, Cause::Lock(lock));
+    }
+
+    /// Shows `faces` until a version of `awaited` has landed.
+    pub(super) fn freeze_for_bytes(&mut self, id: ObjectId, faces: Vec<Face>, awaited: ObjectId) {
+        self.freeze_as(id, faces, Cause::Incoming(awaited));
     }
 
     fn freeze_as(&mut self, id: ObjectId, faces: Vec<Face>, cause: Cause) {
@@ -423,6 +459,10 @@ impl View<'_> {
             }
         }
         hidden
+    }
+
+    pub(super) fn frozen_for_bytes_of(&self, awaited: ObjectId) -> BTreeSet<ObjectId> {
+        self.frozen_for(Cause::Incoming(awaited))
     }
 
     fn frozen_for(&self, cause: Cause) -> BTreeSet<ObjectId> {

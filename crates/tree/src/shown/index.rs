@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::local::{confined_key, stray_key};
 use crate::shown::depth::parent_of;
 use crate::shown::face::Face;
-use crate::shown::held::Stirred;
+use crate::shown::held::{Early, Latecomers, Stirred};
 use crate::shown::record::{Landed, Record};
 use crate::shown::shared::Refacing;
 use crate::storage::{Forked, Key, Table, load};
@@ -266,6 +266,9 @@ pub(crate) struct Touched {
     /// See [`Tree::note_skipped_replacement`].
     pub replaced_in_vain: Vec<(hawser_model::Seen, crate::Arrival)>,
     pub stirred: Stirred,
+    pub latecomers: Latecomers,
+    /// Entries that would be held at a higher level.
+    pub early: Vec<Early>,
     /// See [`Tree::note_adopted`].
     pub adopted: BTreeSet<ObjectId>,
     /// The two lists of drafts have none below these counts. Each entry would otherwise step over all that were sealed before it.
@@ -337,6 +340,7 @@ impl Touched {
         self.forsaken.extend(part.forsaken);
         self.replaced_in_vain.extend(part.replaced_in_vain);
         self.stirred.absorb(part.stirred);
+        self.latecomers.overtaking.extend(part.latecomers.overtaking);
         self.conflicts |= part.conflicts;
         self.awaited.absorb(part.awaited);
     }

@@ -185,6 +185,13 @@ impl Record {
         self.admitted_versions().any(|(here, _)| object.descends(here.position(), position))
     }
 
+    /// The depth of the newest version that has landed, of those that the one at `position` was made from.
+    pub fn depth_landed_before(&self, position: Position) -> Option<u64> {
+        let object = self.object.as_ref()?;
+        let earlier = self.landed_versions().filter(|(here, _)| object.descends(position, here.position()));
+        earlier.map(|(here, _)| here.version.depth).max()
+    }
+
     /// Notes that the bytes of a version are here, whose entry is not held.
     pub fn land(&mut self, found: OldVersion, ino: Ino) {
         let version = found.version.id;

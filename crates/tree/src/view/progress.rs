@@ -176,10 +176,13 @@ impl View<'_> {
         let record = self.record(seen.object);
         let object = record.object.as_ref()?;
         let found = self.find(object, seen).filter(|it| !record.has_reached(it.position()))?;
-        let earlier =
-            record.landed_versions().filter(|(here, _)| object.descends(found.position(), here.position()));
-        let depth = earlier.map(|(here, _)| here.version.depth).max();
+        let depth = record.depth_landed_before(found.position());
         Some((found.version, depth))
+    }
+
+    /// The versions of an object whose bytes are here, less those that others have replaced.
+    pub fn landed_versions(&self, id: ObjectId) -> Vec<Version> {
+        self.decoded(id).landed_versions().map(|(here, _)| here.version).collect()
     }
 
     /// Whether a version, or one made from it, has landed or been deleted. It may not be [shown](Self::has_shown) yet.

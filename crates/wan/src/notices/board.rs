@@ -100,10 +100,10 @@ impl Board {
         Self { me, peers: BTreeMap::new(), sources: BTreeMap::new(), known: BTreeMap::new(), edition }
     }
 
-    /// Other sites' notices, as of the last [`Self::poll`].
+    /// Other sites' notices, as of the last [`Self::poll`]. A site whose notices have all ended is listed while it is within reach.
     pub fn elsewhere(&self) -> Notices {
-        let others = self.known.iter().filter(|(site, _)| **site != self.me);
-        others.map(|(site, list)| (*site, BTreeSet::clone(list))).collect()
+        let list = |site| self.known.get(site).map(|list| BTreeSet::clone(list)).unwrap_or_default();
+        self.sources.keys().map(|site| (*site, list(site))).collect()
     }
 
     /// Whom to pass an [`Message::End`] on to.
@@ -177,12 +177,13 @@ impl Board {
                 best.entry(*site).and_modify(|least| *least = cost.min(*least)).or_insert(cost);
             }
         }
+        let has_other_sites = !best.keys().eq(self.sources.keys());
         self.sources = best.into_iter().map(|(site, (.., hops, id))| (site, (id, hops + 1))).collect();
         let heard =
             self.sources.iter().filter_map(|(site, (id, _))| self.peers[id].heard.get_key_value(site));
         let lists = heard.chain(self.known.get_key_value(&self.me));
         let known = BTreeMap::from_iter(lists.map(|(site, list)| (*site, list.clone())));
-        self.edition = self.edition.wrapping_add((known != self.known).into());
+        self.edition = self.edition.wrapping_add((has_other_sites || known != self.known).into());
         self.known = known;
     }
 }

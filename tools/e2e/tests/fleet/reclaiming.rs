@@ -127,7 +127,7 @@ fn tamper(lab: &Lab, node: &str, name: &str) {
     let id = tree.view().lookup(Ino::ROOT, &Name::new(name).unwrap()).unwrap().seen.object;
     let mut object = tree.view().object(id).unwrap();
     object.branches[0].attrs.mode = 0o400;
-    tree.replace(id, Some(object), false);
+    tree.replace(id, Some(object), None, false);
     store.commit(tree.finish().0, &[]).unwrap();
     store.sync().unwrap();
 }

@@ -39,6 +39,9 @@ pub const REVISION_SEEDS: std::ops::Range<u64> = 1 << 52..1 << 53;
 /// In these seeds users work in git directories, marked folders, databases and shapefiles.
 pub const UNIT_SEEDS: std::ops::Range<u64> = 1 << 53..1 << 54;
 
+/// In these seeds the fleet has yet to raise its level from that of release 0.2.
+pub const UPGRADE_SEEDS: std::ops::Range<u64> = 1 << 54..1 << 55;
+
 /// In these seeds sites choose hubs.
 pub const HUB_SEEDS: std::ops::Range<u64> = 1 << 41..1 << 42;
 
@@ -113,7 +116,7 @@ impl Generator {
             opening: Vec::new(),
             first_user: 0,
             has_upheavals,
-            setup: Setup { sites, names: if folded { NameRules::Folded } else { NameRules::Exact } },
+            setup: Setup::new(sites, if folded { NameRules::Folded } else { NameRules::Exact }),
             names,
             work: match rng.random_range(0..6) {
                 0 => REARRANGING.to_vec(),
@@ -159,6 +162,10 @@ impl Generator {
             let names = units.into_iter().filter(|_| generator.rng.random()).flatten();
             generator.names.extend(Vec::from_iter(names.map(|name| name.to_string())));
             generator.work.extend(mixes::PACKING);
+            generator.weather.extend(mixes::HASTE.into_iter().chain(mixes::TRICKLING));
+        }
+        if UPGRADE_SEEDS.contains(&seed) {
+            generator.setup.level = hawser_model::Level(4);
             generator.weather.extend(mixes::HASTE.into_iter().chain(mixes::TRICKLING));
         }
         if seed % 4 == 3 {

@@ -95,7 +95,7 @@ impl World {
             primary,
             root_owner: (0, 0),
             tag_format: None,
-            level: hawser_model::Release::THIS.highest,
+            level: setup.level,
         };
         for index in 0..setup.sites {
             let (site, nonce) = (world.sites[index].member(index), world.new_origin(index));

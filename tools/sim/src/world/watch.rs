@@ -231,8 +231,9 @@ impl World {
                 versions.map(|(seen, _)| seen).filter(|seen| View::new(&disk.rows).has_landed(*seen)),
             );
         }
-        // A state has no entries to keep in order with.
-        let admitted = if was_adopting || Log::new(self.rows(index)).is_adopting() {
+        // A state has no entries to keep in order with. Below that level files are frozen instead.
+        let may_hold = self.view(index).level() >= hawser_model::Level::ARRIVALS;
+        let admitted = if !may_hold || was_adopting || Log::new(self.rows(index)).is_adopting() {
             self.sites[index].disk.waiting.clear();
             Vec::new()
         } else {

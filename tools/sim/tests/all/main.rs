@@ -4,6 +4,7 @@ mod appends;
 mod backups;
 mod bounds;
 mod conflicts;
+mod early;
 mod editors;
 mod fuzz;
 mod hubs;

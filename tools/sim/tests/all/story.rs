@@ -40,7 +40,7 @@ impl Story {
     }
 
     pub fn with_names(names: NameRules, acts: &[Act]) -> Self {
-        Self(World::new(Setup { sites: 4, names }).unwrap()).at(BERGEN, acts).settle()
+        Self(World::new(Setup::new(4, names)).unwrap()).at(BERGEN, acts).settle()
     }
 
     #[track_caller]

@@ -20,7 +20,7 @@ fn mark(folder: &str) -> Act {
 }
 
 /// Skarv gets Bergen's entries, and lands the bytes of the files with these contents, if it wants them.
-fn lands(story: Story, texts: &[&str]) -> Story {
+pub fn lands(story: Story, texts: &[&str]) -> Story {
     let story = story.step(Step::Talk(SKARV, BERGEN));
     let wants = Vec::from_iter(story.0.view(SKARV).sought(None));
     let is_meant = |at: &usize| texts.iter().any(|text| content(text) == wants[*at].content);

@@ -20,6 +20,7 @@
 //! Each held entry [watches](watch) what is in its way, and is looked at only when that changes.
 
 mod cut;
+mod early;
 mod lanes;
 mod report;
 mod search;
@@ -28,11 +29,12 @@ mod watch;
 use std::collections::{BTreeSet, VecDeque};
 
 use hawser_model::{Action, After, Entry, EntryRef, Lamport, Level, ObjectId, Op, Place, Seen, SiteId};
-use hawser_rules::{Branch, Dismissal};
+use hawser_rules::{Branch, Dismissal, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::storage::{Key, Table, decode_row, load};
 use crate::{Admitted, Object, Tree, View};
+pub(crate) use early::Early;
 pub use report::Held;
 use watch::{Blocker, Due};
 
@@ -76,6 +78,15 @@ pub(crate) struct Stirred {
     pub stocked: BTreeSet<EntryRef>,
     /// Objects that an entry moves or removes which has been admitted.
     let_through: BTreeSet<ObjectId>,
+}
+
+/// What a command has come to show, where the log does not say when or instead of what.
+#[derive(Default)]
+pub struct Latecomers {
+    /// The held entries that it has admitted.
+    pub admitted: Vec<EntryRef>,
+    /// Versions that have landed though the one before them has not, each with the depth of the last that has.
+    pub overtaking: Vec<(Version, Option<u64>)>,
 }
 
 impl Stirred {
@@ -228,9 +239,12 @@ impl Tree<'_> {
         let (follows, blockers, pins) = Default::default();
         let mut held = HeldEntry { at, steps, after, follows, blockers, pins };
         let (view, needs) = (self.view(), held.needs());
-        let is_plain = needs.is_empty() && entry.after().is_none() && self.header.totals.held_entries == 0;
-        if is_plain || held.steps.is_empty() || view.level() < Level::ARRIVALS {
+        let waiting = self.header.totals.held_entries + self.header.totals.frozen;
+        let is_plain = needs.is_empty() && entry.after().is_none() && waiting == 0;
+        if is_plain && self.touched.early.is_empty() || held.steps.is_empty() {
             return;
+        } else if view.level() < Level::ARRIVALS {
+            return self.touched.early.push(Early { site: at.origin.site, steps: held.steps, needs });
         }
         held.follows = view.predecessors(&held);
         let is_new = |seen: &Seen| held.steps.iter().any(|step| step.made() == Some(*seen));
@@ -313,6 +327,12 @@ impl Tree<'_> {
             }
         }
         self.header.totals.held_entries -= 1;
+        self.touched.latecomers.admitted.push(held.at);
+    }
+
+    /// Call it after [`Self::admit`].
+    pub fn take_latecomers(&mut self) -> Latecomers {
+        std::mem::take(&mut self.touched.latecomers)
     }
 
     fn show_landed(&mut self, made: Seen) {
