@@ -6,7 +6,6 @@ use std::collections::BTreeSet;
 
 use hawser_model::{Action, After, EntryRef, Level, MAX_PRECEDENTS, Op, Place, Seen};
 
-use super::units::Units;
 use crate::shown::held::Step;
 use crate::{Tree, View};
 
@@ -18,9 +17,8 @@ impl Tree<'_> {
         if steps.is_empty() || self.view().level() < Level::ARRIVALS {
             return None;
         }
+        let mut units = self.units_at(&self.view().places_changed(ops));
         let view = self.view();
-        let (mut units, places) = (Units::default(), view.places_changed(ops));
-        places.iter().for_each(|place| units.add(&view, place));
         // What takes or keeps a name that the entry leaves must be there first, and so must a side that it chooses.
         let left = Step::lasting(&steps)
             .into_iter()

@@ -254,7 +254,8 @@ impl Edit<'_, '_> {
         let drafts: Vec<Draft> = joined.iter().map(|id| self.tree.take_draft(*id)).collect();
         let running = drafts.iter().filter_map(|draft| draft.timer).collect();
         let vacated = self.vacated.then(|| self.tree.note_stopwatch()).flatten();
-        let (mut timer, units) = (self.timer(running, vacated), self.units());
+        let mut timer = self.timer(running, vacated);
+        let units = if self.stays_outside_units(&drafts) { Default::default() } else { self.units() };
         if let Some(timer) = timer.as_mut().filter(|_| !self.urgent && self.records.len() <= MAX_OBJECTS) {
             timer.due_ms = self.due_in_turn(&units, timer.started_ms, timer.due_ms);
         }

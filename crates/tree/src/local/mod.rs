@@ -37,7 +37,7 @@ pub(crate) mod sketch;
 mod stale;
 mod stall;
 mod twins;
-mod units;
+pub(crate) mod units;
 mod unread;
 mod unseen;
 mod xattrs;

@@ -41,6 +41,19 @@ impl View<'_> {
     pub fn tally(&self, id: u64) -> u64 {
         load(self.rows, Table::Meta, key_of_tally(id)).unwrap_or(0)
     }
+
+    /// A lock keeps other sites' changes from its name only while its file is there. So that goes after the saves that follow.
+    pub fn in_safe_order<'c>(&self, calls: &'c [Call]) -> Vec<&'c Call> {
+        let mut calls = Vec::from_iter(calls);
+        for at in 1..calls.len() {
+            if let (Call::Unlink(name, _), Call::Save(_)) = (calls[at - 1], calls[at])
+                && self.lookup(name.dir, &name.name).is_ok_and(|file| self.is_locked(file.ino))
+            {
+                calls.swap(at - 1, at);
+            }
+        }
+        calls
+    }
 }
 
 impl Tree<'_> {
@@ -65,7 +78,7 @@ impl Tree<'_> {
         let earlier = plan.is_final.then(|| self.view().all_drafts());
         // Whoever decided on it could not see what programs have yet to save.
         let later_saves = if plan.clears_up { LaterSaves::Dropped } else { LaterSaves::Kept };
-        for call in &plan.calls {
+        for call in self.view().in_safe_order(&plan.calls) {
             // An earlier call may have sealed a draft, and so let through what another site had done.
             let is_premise = |item: Item| plan.premises.iter().any(|(_, then)| then.ino == item.ino);
             let still_meant = match call {

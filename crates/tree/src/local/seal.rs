@@ -24,7 +24,7 @@ pub const MAX_BACKDATING_S: i64 = 60;
 
 impl Slot {
     /// The file as it was when it was removed, if it had been moved first, and not just out of a program's way.
-    pub(super) fn moved_before_removal(&self) -> Option<&Face> {
+    pub(crate) fn moved_before_removal(&self) -> Option<&Face> {
         let (before, last) = (self.shown_before()?, &self.vacancies.last()?.face);
         let (from, to) = (&before.place, &last.place);
         let is_passing = from.name != to.name

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | A git directory | A folder whose name ends in `.git`, or that has `HEAD`, `objects` and `refs` |
 //! | A marked folder | One that has [`UNIT_XATTR`] |
-//! | A database | `NAME`, with its [companions](Companion), while one of those is in the log |
+//! | A database | `NAME`, with its [companions](Companion), while its log or journal is logged |
 //! | A shapefile | `NAME.shp`, with its other [parts](super::layers) |
 //!
 //! The last two are *families*. Only the author decides, and a wrong unit costs nothing but delay.
@@ -12,7 +12,7 @@
 //! Drafts fall due out of order: a new file lingers for a quarter of a second, and a delete for two. In a unit none falls due
 //! before an earlier one, and one that cannot wait takes the earlier ones along.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use hawser_model::{Level, Name, ObjectId, Place, UNIT_XATTR, Unit, codec};
 
@@ -21,6 +21,7 @@ use super::draft::{Cause, Draft, REFILL_MS};
 use super::edit::Edit;
 use super::layers::parts_of_layer;
 use crate::storage::{Key, Table, decode_row, load};
+use crate::view::Directory;
 use crate::{Ascent, Companion, DraftId, Tree, View, is_lock_name};
 
 /// These begin the rows of `Table::Meta` that list a unit's drafts by their last changes, say where that list begins, and when the last is due.
@@ -40,27 +41,51 @@ pub(super) struct Units {
     pub all: BTreeSet<Unit>,
     /// The places of all members of the families among them.
     pub relatives: Vec<Place>,
-    /// The directories that have been looked at, with all above them.
-    climbed: BTreeSet<ObjectId>,
+    folders: UnitsOfFolders,
+}
+
+/// For some directories, the git directories and marked folders that they are or lie in.
+#[derive(Default)]
+pub(crate) struct UnitsOfFolders(HashMap<ObjectId, Vec<Unit>>);
+
+impl UnitsOfFolders {
+    fn of(&mut self, view: &View, dir: ObjectId) -> &[Unit] {
+        self.0.entry(dir).or_insert_with(|| {
+            let (mut above, mut ascent, mut units) = (Some(dir), Ascent::default(), Vec::new());
+            while let Some(id) = above {
+                let record = view.decoded(ascent.pass(id));
+                let Some(folder) = record.object.as_ref().map(|object| object.trunk()) else { break };
+                if folder.attrs.xattrs.contains_key(UNIT_XATTR)
+                    || view.is_git_directory(id, &folder.place.name)
+                {
+                    units.push(Unit(codec::short_hash(&id)));
+                }
+                above = (id != ObjectId::ROOT).then_some(folder.place.parent);
+            }
+            units
+        })
+    }
+}
+
+impl Tree<'_> {
+    /// The units of `places`. A command that seals many drafts climbs from each folder once.
+    pub(super) fn units_at(&mut self, places: &[Place]) -> Units {
+        let mut units =
+            Units { folders: std::mem::take(&mut self.touched.units_of_folders), ..Units::default() };
+        let view = self.view();
+        places.iter().for_each(|place| units.add(&view, place));
+        self.touched.units_of_folders = std::mem::take(&mut units.folders);
+        units
+    }
 }
 
 impl Units {
-    pub fn add(&mut self, view: &View, place: &Place) {
+    fn add(&mut self, view: &View, place: &Place) {
         // It tells of the present, and is no part of anybody's work.
         if is_lock_name(&place.name) {
             return;
         }
-        let (mut above, mut ascent) = (place.parent, Ascent::default());
-        while self.climbed.insert(above) {
-            let record = view.decoded(ascent.pass(above));
-            let Some(folder) = record.object.as_ref().map(|object| object.trunk()) else { break };
-            if folder.attrs.xattrs.contains_key(UNIT_XATTR)
-                || view.is_git_directory(above, &folder.place.name)
-            {
-                self.all.insert(Unit(codec::short_hash(&above)));
-            }
-            above = folder.place.parent;
-        }
+        self.all.extend(self.folders.of(view, place.parent));
         if let Some(members) = view.family_at(place)
             && self.all.insert(Unit(codec::short_hash(&(place.parent, view.key(&members[0].name)))))
         {
@@ -95,37 +120,52 @@ impl View<'_> {
 
     /// The places of the family that a file at `place` is in, beginning with its head's.
     fn family_at(&self, place: &Place) -> Option<Vec<Place>> {
-        // The log of a database that is in use stays at this site.
-        let is_there = |member: &Place| {
-            let mut tenants = self.tenants_at(member).into_iter();
-            member == place
-                || tenants.any(|it| self.writing(it.ino).is_none() || self.object(it.object).is_some())
-                || self.header.totals.timed_drafts > 0 && self.awaits_refill(member)
+        let dir = self.directory_of(place.parent);
+        let is_in = |dir: &Directory, name: &Name| {
+            // The log of a database that is in use stays at this site.
+            let mut tenants = self.tenants(&dir.members, &self.key(name)).into_iter();
+            tenants.any(|it| self.writing(it.ino).is_none() || self.object(it.object).is_some())
+                || self.header.totals.timed_drafts > 0 && !self.left_name(dir, name).is_empty()
         };
+        let is_there =
+            |member: &Place| member == place || dir.as_ref().is_some_and(|dir| is_in(dir, &member.name));
         if let Some(parts) = parts_of_layer(place) {
             return is_there(&parts[0]).then_some(parts);
         }
         let database = Companion::of(&place.name).map_or(place.clone(), |(_, name)| Place { name, ..*place });
-        let companions =
-            Vec::from_iter(Companion::ALL.into_iter().filter_map(|it| it.place_beside(&database)));
-        companions.iter().any(is_there).then(|| [vec![database], companions].concat())
+        let beside = |kind: Companion| kind.place_beside(&database);
+        let is_family =
+            database != *place || Companion::LOGS.into_iter().filter_map(beside).any(|log| is_there(&log));
+        is_family.then(|| {
+            [database.clone()].into_iter().chain(Companion::ALL.into_iter().filter_map(beside)).collect()
+        })
     }
 }
 
 impl Edit<'_, '_> {
     /// The units that the edit's draft changes.
-    pub fn units(&self) -> Units {
-        let (view, mut units) = (self.tree.view(), Units::default());
+    pub fn units(&mut self) -> Units {
         let slots = self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|it| &it.slots);
-        for slot in slots.filter(|slot| slot.is_ripe() && view.level() >= Level::ARRIVALS) {
-            if slot.now.as_ref().is_none_or(|now| !now.is_directory()) {
-                slot.shown_before()
-                    .into_iter()
-                    .chain(&slot.now)
-                    .for_each(|face| units.add(&view, &face.place));
-            }
+        let files =
+            slots.filter(|slot| slot.is_ripe() && slot.now.as_ref().is_none_or(|now| !now.is_directory()));
+        let faces = files.flat_map(|slot| slot.shown_before().into_iter().chain(&slot.now));
+        let mut places = Vec::from_iter(faces.map(|face| face.place.clone()));
+        places.dedup();
+        if places.is_empty() || self.tree.view().level() < Level::ARRIVALS {
+            return Units::default();
         }
-        units
+        self.tree.units_at(&places)
+    }
+
+    /// Whether the edit only goes on with one file where it was, which was in no unit when its draft began to wait.
+    pub fn stays_outside_units(&self, drafts: &[Draft]) -> bool {
+        let ([draft], [(id, record)]) = (drafts, &self.records[..]) else { return false };
+        let slots = record.sketch.iter().flat_map(|it| &it.slots);
+        let is_in_place = || {
+            let stored = self.tree.view().decoded(*id);
+            matches!(stored.shown(), [was] if slots.map(|slot| Some(&slot.now.as_ref()?.place)).eq([Some(&was.place)]))
+        };
+        draft.timer.is_some() && draft.units.is_empty() && is_in_place()
     }
 
     /// When a draft in `units` is due, that has waited since `started_ms` and would otherwise be at `due_ms`.

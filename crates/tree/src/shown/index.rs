@@ -10,6 +10,7 @@ use hawser_model::{Kind, Name, ObjectId, Place};
 use hawser_rules::Branch;
 use serde::{Deserialize, Serialize};
 
+use crate::local::units::UnitsOfFolders;
 use crate::local::{confined_key, stray_key};
 use crate::shown::depth::parent_of;
 use crate::shown::face::Face;
@@ -76,6 +77,11 @@ impl Tree<'_> {
             && was.mtime != is.mtime
         {
             self.note_other_time(id);
+        }
+        if is.iter().any(Face::is_directory)
+            || !was.iter().map(|it| &it.place).eq(is.iter().map(|it| &it.place))
+        {
+            self.touched.units_of_folders = UnitsOfFolders::default();
         }
         self.index_vacancies(id, old, &new);
         self.index_remains(id, old, &new);
@@ -267,6 +273,8 @@ pub(crate) struct Touched {
     pub replaced_in_vain: Vec<(hawser_model::Seen, crate::Arrival)>,
     pub stirred: Stirred,
     pub latecomers: Latecomers,
+    /// Forgotten whenever a name or a directory changes.
+    pub units_of_folders: UnitsOfFolders,
     /// Entries that would be held at a higher level.
     pub early: Vec<Early>,
     /// See [`Tree::note_adopted`].

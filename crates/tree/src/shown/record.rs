@@ -306,10 +306,13 @@ impl Record {
         // So will a move to another directory turn out to be skipped, if a guard has come meanwhile.
         let is_barred = |slot: &Slot| {
             let passage = Passage { left: slot.left.clone(), ..Passage::default() };
-            slot.shown_before().zip(slot.now.as_ref()).is_some_and(|(before, now)| {
-                let mut branches = self.living().filter(|branch| branch.place == before.place);
-                before.place.parent != now.place.parent && branches.any(|it| !it.guarding.admits(&passage))
-            })
+            slot.shown_before().zip(slot.now.as_ref().or(slot.moved_before_removal())).is_some_and(
+                |(before, now)| {
+                    let mut branches = self.living().filter(|branch| branch.place == before.place);
+                    before.place.parent != now.place.parent
+                        && branches.any(|it| !it.guarding.admits(&passage))
+                },
+            )
         };
         // And a delete, which a rename to a backup's name may also become, if another site has kept the file meanwhile.
         let removed = sketch.slots.iter().filter(|slot| slot.now.is_none() || !slot.vacancies.is_empty());

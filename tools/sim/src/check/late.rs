@@ -7,7 +7,7 @@ use hawser_tree::View;
 
 use super::logs::version_made;
 use super::{Checked, Promise::LateBytes, ensure};
-use crate::shown::Tree;
+use crate::shown::{Node, Tree};
 
 /// For each entry, the files that its author had at the names from which it took something.
 #[derive(Default)]
@@ -55,4 +55,20 @@ impl Successors {
         }
         Ok(())
     }
+}
+
+/// Checks a slice of an adoption, which has no entries to say who had what. A file that has forked has left its name
+/// too early if a side that the primary holds is on its way to that name. A conflict name is not its file's own, and may go.
+pub fn names_outlast_adoption(before: &Tree, after: &Tree, view: &View) -> Checked {
+    for node in before.nodes().filter(|node| !node.item.is_copy) {
+        let Some(at) = node.at.as_ref().filter(|at| after.holder(at).is_none()) else { continue };
+        // A number can pass to another member of a merged directory, while the file stays in its own.
+        let is_its_own = |dir: &&Node| dir.members.iter().any(|seen| seen.object == node.item.place.parent);
+        let (id, place) = (node.item.seen.object, Place { name: at.name.clone(), ..node.item.place });
+        let is_early = after.node(at.dir).filter(is_its_own).is_some()
+            && view.wants_of(id).iter().any(|want| want.stored && want.place == place)
+            && view.object(id).is_some_and(|object| object.has_forked());
+        ensure!(!is_early, LateBytes, "{} is missing from {after} until its bytes land", node.path);
+    }
+    Ok(())
 }

@@ -496,7 +496,8 @@ impl Reference {
             self.lines[index].note(KeepDelete, deed);
             return Rule::DeleteMetKeep;
         }
-        self.versions.get_mut(&seen).expect("its author saw it").dismissed_by = Some(deed);
+        // Of two deletes of one version, the first counts.
+        self.versions.get_mut(&seen).expect("its author saw it").dismissed_by.get_or_insert(deed);
         if line.head != seen {
             self.lines[index].note(EditDelete, deed);
             return Rule::DeleteMetEdit;

@@ -173,9 +173,10 @@ impl World {
         let kept = original
             .filter(|it| !view.is_being_written(it.ino) && !is_scrubbed(it))
             .map(|it| it.body.clone());
+        let calls = view.in_safe_order(&plan.calls);
         self.tally.count("call: a conflict resolved");
-        for call in plan.calls {
-            self.call(site, user, call)?;
+        for call in calls {
+            self.call(site, user, call.clone())?;
         }
         kept.into_iter().for_each(|body| self.ledger.keep(site, body));
         Ok(())

@@ -221,6 +221,7 @@ impl World {
         ) {
             gained.iter().for_each(|entry| self.gone.allow(entry));
         }
+        self.let_go_of_forebears(index, &gained);
         if was_adopting {
             let (disk, versions) = (&mut self.sites[index].disk, self.archive.versions());
             // It may have had a version forgotten in a commit that it now takes back.
@@ -262,6 +263,9 @@ impl World {
                 "shown: a file as it was, until it is unlocked",
             );
             self.successors.names_stay(&admitted, &before, self.shown(index), &self.view(index))?;
+            if was_adopting {
+                crate::check::late::names_outlast_adoption(&before, self.shown(index), &self.view(index))?;
+            }
         }
         self.check_bytes(index)?;
         self.ledger.check_own_saves(index, self.shown(index))?;

@@ -120,6 +120,9 @@ impl Tree<'_> {
     /// Freezes the files of the command's entries that must wait, and lets go of those that another site has changed.
     pub(crate) fn freeze_early_entries(&mut self) {
         let entries = std::mem::take(&mut self.touched.early);
+        if entries.is_empty() {
+            return;
+        }
         for (id, wait) in self.view().waits_after(&entries) {
             let (record, was_waiting) = (self.view().record(id), self.view().wait_of(id).is_some());
             if wait.versions.is_empty() {

@@ -157,7 +157,15 @@ impl Tree<'_> {
     /// The entries that this site's next one, `own`, must name. It stands for them from then on.
     pub(crate) fn take_witnessed(&mut self, own: EntryRef, steps: &[Step], units: &[Unit]) -> Vec<EntryRef> {
         let (changed, mut named) = (self.view().lanes_changed(steps), BTreeSet::new());
-        for lane in self.view().lanes_of(steps, units) {
+        let mut lanes = self.view().lanes_of(steps, units);
+        // Nobody else can have touched what is new.
+        for step in steps.iter().filter(|step| matches!(step, Step::Creates(..))) {
+            let lane = Lane::Object(step.seen().object);
+            if !changed.contains(&lane) {
+                lanes.remove(&lane);
+            }
+        }
+        for lane in lanes {
             let mut entries = self.view().witnessed(&lane);
             entries.retain(|it| it.origin != own.origin);
             // The site's next life is another origin.
