@@ -32,7 +32,8 @@ pub fn equals_reference(view: &View, tree: &Tree, expected: &BTreeMap<Seen, Thin
         ensure!(
             parent == thing.parent && named,
             Promise::Reference,
-            "{path} is in the wrong place in {tree}"
+            "{path} is in the wrong place in {tree}, of which the reference has {:?}",
+            expected.keys()
         );
         let time = |mtime: Time| (!item.body.is_directory()).then_some(mtime);
         let shown = (&item.body, &item.attrs, time(item.mtime), item.is_copy);

@@ -147,7 +147,7 @@ fn take_turns(seed: u64) {
     let (mut rng, mut writer) = (ChaCha8Rng::seed_from_u64(seed), BERGEN);
     let files = ["u/a.dwg", "u/b.dwg", "u/c.dwg", "u/d/e.dwg"];
     let mut story = Story::after(&[mkdir("u"), mkdir("u/d"), mark("u")]);
-    let mut states = vec![Vec::new()];
+    let (mut states, mut history) = (vec![Vec::new()], String::new());
     for round in 0..60 {
         let [file, other] = [(); 2].map(|()| *files.choose(&mut rng).unwrap());
         let by = |acts: Vec<Act>| Vec::from_iter(acts.into_iter().map(|act| Step::Do(writer, 0, act)));
@@ -166,11 +166,12 @@ fn take_turns(seed: u64) {
         };
         for step in steps {
             story = story.step(step.clone());
+            history += &format!("{step:?}\n");
             states.push(documents(&story, writer));
             let shown = documents(&story, LUNDE);
             assert!(
                 states.contains(&shown),
-                "seed {seed}: after {step:?} Lunde shows {shown:?}, and not one of {states:?}"
+                "seed {seed}: Lunde shows {shown:?}, which nobody had, after\n{history}"
             );
         }
     }
