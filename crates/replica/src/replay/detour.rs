@@ -171,7 +171,7 @@ fn is_held(view: &View, op: &Op, Context { arrival, .. }: &Context, is_apart: bo
 }
 
 /// A directory moves at once, or it could come to be inside itself. It stays only while the removal that took it is held,
-/// and nobody else has removed it since.
+/// and nobody else has removed it since. In a unit it does not while its making is held too.
 fn unless_removed_early(
     view: &View,
     directory: &Object,
@@ -185,7 +185,7 @@ fn unless_removed_early(
             is_held && (stays || removal.is_some_and(|it| (it.lamport, it.by.site) == (lamport, by.site)));
     }
     let mut object = directory.clone();
-    if stays {
+    if stays && !view.is_held_in_unit(directory.trunk().head.entry()) {
         let branch = &mut object.branches[0];
         branch.undelete();
         branch.arrival = Arrival {

@@ -50,7 +50,7 @@ impl View<'_> {
         let mut places = Vec::new();
         for op in ops {
             match &op.action {
-                Action::Create { place, body, .. } if !body.is_directory() => places.push(place.clone()),
+                Action::Create { place, .. } => places.push(place.clone()),
                 Action::Write { version, .. } => {
                     let face =
                         shown(op.seen).find(|face| [*version, op.seen.version].contains(&face.seen.version));

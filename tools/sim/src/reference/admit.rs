@@ -129,12 +129,18 @@ impl Reference {
     }
 
     /// Brings back the directories that only held entries have removed. They give way to any other that wants their names.
+    /// One in a unit does not come back while its making is held too.
     pub(super) fn keep_directories(&mut self, order: &[&Entry], held: &BTreeSet<EntryId>) {
         for (id, directory) in self.versions.iter_mut().filter(|(_, it)| it.body.is_directory()) {
             let Some(removal) = directory.dismissed_by else { continue };
             let mut since = order.iter().skip_while(|entry| entry.id != removal.entry);
             let removes = |entry: &Entry| entry.ops.iter().any(|op| op.seen.version == *id && is_removal(op));
-            if held.contains(&removal.entry) && since.all(|entry| held.contains(&entry.id) || !removes(entry))
+            let is_in_unit = |entry: &Entry| entry.after().is_some_and(|it| !it.units.is_empty());
+            let is_early = held.contains(&directory.made.entry)
+                && order.iter().any(|entry| entry.id == directory.made.entry && is_in_unit(entry));
+            if held.contains(&removal.entry)
+                && !is_early
+                && since.all(|entry| held.contains(&entry.id) || !removes(entry))
             {
                 directory.dismissed_by = None;
                 let arrival = &mut self.lines[directory.line].arrival;

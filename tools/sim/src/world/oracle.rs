@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use hawser_model::{Entry, EntryId, Seen, Time};
+use hawser_model::{Action, Entry, EntryId, Seen, Time};
 use hawser_replica::{Command, Log, execute};
 use hawser_tree::View;
 use hawser_tree::storage::{Rows, Txn};
@@ -159,6 +159,14 @@ impl World {
         self.tally.count_if(
             held.iter().any(|it| !it.entries.is_empty()),
             "shown: an entry waits behind another origin's",
+        );
+        let awaits_revision = |entry: &Entry| {
+            entry.after().is_some_and(|it| it.units.is_empty() && !it.versions.is_empty())
+                && entry.changes().all(|(_, op)| matches!(op.action, Action::Delete { .. }))
+        };
+        self.tally.count_if(
+            waiting.iter().any(|id| awaits_revision(self.archive.entry(*id))),
+            "shown: a deleted file, until its revision lands",
         );
         Ok(admitted)
     }

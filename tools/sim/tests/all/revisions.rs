@@ -65,5 +65,5 @@ fn seeds_with_revisions_keep_every_promise() {
     if let Some(failure) = report.failures.into_iter().next() {
         panic!("{}", failure.shrunk());
     }
-    assert!(report.tally.get("shown: a name as it was, until other bytes land") > 0);
+    assert!(report.tally.get("shown: a deleted file, until its revision lands") > 0);
 }

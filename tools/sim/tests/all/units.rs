@@ -43,6 +43,16 @@ fn loose_objects_stay_until_their_pack_is_here() {
 }
 
 #[test]
+fn a_directory_that_came_and_went_behind_the_pack_is_shown_only_in_its_turn() {
+    let story = packed().at(BERGEN, &[mkdir("r.git/rebase"), write("r.git/rebase/todo", "todo")]);
+    let story =
+        story.at(BERGEN, &[write("r.git/next", "next"), rm("r.git/rebase/todo"), rmdir("r.git/rebase")]);
+    let story = lands(lands(story, &[]).shows(SKARV, &LOOSE), &["pack"]);
+    assert_eq!(story.0.view(SKARV).conflicts(), []);
+    lands(story, &["next"]).shows(SKARV, &["r.git/", "r.git/next=next", "r.git/pack=pack"]).settle();
+}
+
+#[test]
 fn they_outlast_a_pack_that_never_came() {
     let story = lands(packed(), &[])
         .at(BERGEN, &[write("r.git/second", "second"), write("r.git/ref", "ref"), rm("r.git/pack")]);

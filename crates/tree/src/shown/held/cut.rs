@@ -1,12 +1,13 @@
 //! Superseded versions that are fetched all the same, because held entries need them.
 //!
-//! A unit whose files are saved faster than they cross would never have all of them here in versions that belong together.
-//! So once some of its bytes have landed in vain, its latest entry becomes its *cut*. A version that the unit had then is
-//! *pinned* when a later entry supersedes it, and stays wanted until that entry is admitted. After the cut comes the next.
+//! Files that are saved faster than they cross would never all be here in versions that belong together: those of a unit,
+//! or a drawing and its backup. So once an entry's bytes have landed in vain, the latest entry in each of its lanes becomes
+//! that lane's *cut*, and later entries carry it into their other lanes. A version from before the cut is *pinned* when
+//! such an entry supersedes it, and stays wanted until that entry is admitted. After the cut comes the next.
 
 use std::collections::BTreeSet;
 
-use hawser_model::{EntryRef, Lamport, Seen, Unit};
+use hawser_model::{EntryRef, Lamport, Origin, Seen};
 
 use super::lanes::{Lane, Tip};
 use super::{HeldEntry, Step};
@@ -19,10 +20,14 @@ impl View<'_> {
         self.decoded(seen.object).pinned.contains(&seen.version)
     }
 
-    /// The cut of one of `held`'s units, unless that has been admitted.
-    fn cut_of(&self, unit: Unit, held: &HeldEntry) -> Option<Lamport> {
-        let cut = self.tip(&Lane::Unit(unit), held.at.origin)?.cut?;
-        self.is_held(EntryRef { lamport: cut, ..held.at }).then_some(cut)
+    /// The latest of an origin's cuts in `lanes` that has not been admitted.
+    pub(super) fn cut_of<'l>(
+        &self,
+        lanes: impl IntoIterator<Item = &'l Lane>,
+        origin: Origin,
+    ) -> Option<Lamport> {
+        let cuts = lanes.into_iter().filter_map(|lane| self.tip(lane, origin)?.cut);
+        cuts.filter(|cut| self.is_held(EntryRef { lamport: *cut, origin })).max()
     }
 }
 
@@ -32,7 +37,7 @@ impl Tree<'_> {
         for at in arrived {
             let view = self.view();
             let Some(mut held) = view.held_entry(*at) else { continue };
-            let Some(cut) = held.after.units.iter().filter_map(|unit| view.cut_of(*unit, &held)).max() else {
+            let Some(cut) = view.cut_of(&view.lanes_of(&held.steps, &held.after.units), at.origin) else {
                 continue;
             };
             let ended = held.steps.iter().filter(|step| matches!(step, Step::Saves(..) | Step::Removes(..)));
@@ -48,10 +53,9 @@ impl Tree<'_> {
         }
         for at in stocked {
             let Some(held) = self.view().held_entry(*at) else { continue };
-            for unit in &held.after.units {
-                let lane = Lane::Unit(*unit);
+            for lane in self.view().lanes_of(&held.steps, &held.after.units) {
                 if let (Some(Tip { last, .. }), None) =
-                    (self.view().tip(&lane, at.origin), self.view().cut_of(*unit, &held))
+                    (self.view().tip(&lane, at.origin), self.view().cut_of([&lane], at.origin))
                 {
                     self.txn.put(Table::Locked, lane.tip_key(at.origin), &Tip { last, cut: Some(last) });
                 }

@@ -32,7 +32,7 @@ pub(super) enum Lane {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Tip {
     pub last: Lamport,
-    /// For a unit, the entry up to which it is [being fetched](super::cut).
+    /// The entry up to which the lane is [being fetched](super::cut).
     pub cut: Option<Lamport>,
 }
 
@@ -65,7 +65,7 @@ impl Lane {
 }
 
 impl View<'_> {
-    fn lanes_of(&self, steps: &[Step], units: &[Unit]) -> BTreeSet<Lane> {
+    pub(super) fn lanes_of(&self, steps: &[Step], units: &[Unit]) -> BTreeSet<Lane> {
         let objects = steps.iter().map(|step| Lane::Object(step.seen().object));
         let names = steps.iter().flat_map(Step::places).map(|place| self.lane_at(place));
         objects.chain(names).chain(units.iter().copied().map(Lane::Unit)).collect()
@@ -120,11 +120,10 @@ impl View<'_> {
 
 impl Tree<'_> {
     pub(super) fn join_lanes(&mut self, held: &HeldEntry) {
-        for lane in self.view().lanes_of(&held.steps, &held.after.units) {
-            let earlier =
-                matches!(lane, Lane::Unit(_)).then(|| self.view().tip(&lane, held.at.origin)).flatten();
-            let tip = Tip { last: held.at.lamport, cut: earlier.and_then(|tip| tip.cut) };
-            self.txn.put(Table::Locked, lane.tip_key(held.at.origin), &tip);
+        let lanes = self.view().lanes_of(&held.steps, &held.after.units);
+        let cut = (!held.follows.is_empty()).then(|| self.view().cut_of(&lanes, held.at.origin)).flatten();
+        for lane in lanes {
+            self.txn.put(Table::Locked, lane.tip_key(held.at.origin), &Tip { last: held.at.lamport, cut });
         }
     }
 

@@ -12,7 +12,8 @@
 //! that deleted it is admitted too, or if it is missing or forgotten. Entries that need each other are admitted together.
 //!
 //! Of a held entry a site shows no version, no move of a file, and no removal. All else applies at once: rights, and what
-//! makes or moves a directory. The log and the objects go on as ever, so commits and fetching know nothing of this.
+//! makes or moves a directory. So does the removal of a directory that a held entry has made in a unit, since a program
+//! may take its being there for a sign, as git does with `rebase-merge`. The log and the objects go on as ever, so commits and fetching know nothing of this.
 //!
 //! For example, `git gc` saves a pack and then deletes the loose objects. All those entries are in one unit, so the
 //! deletes follow the pack's entry, which needs its bytes. A plain save is never held: it shows when it has landed.
@@ -175,6 +176,11 @@ impl View<'_> {
         self.header.totals.held_entries > 0 && self.rows.get(Table::Locked, key(entry).as_ref()).is_some()
     }
 
+    /// Whether an entry is held, and changes a unit.
+    pub fn is_held_in_unit(&self, entry: EntryRef) -> bool {
+        self.held_entry(entry).is_some_and(|held| !held.after.units.is_empty())
+    }
+
     /// The oldest entry of a site that is held, of those from `since` on.
     pub fn first_held(&self, site: SiteId, since: Lamport) -> Option<EntryRef> {
         self.held_of(site, since).next().map(|held| held.at)
@@ -321,9 +327,14 @@ impl Tree<'_> {
         self.unpin(&held);
         due.extend(self.view().watchers_of(Blocker::Entry(held.at)));
         for step in &held.steps {
-            match step.made() {
-                Some(made) => self.show_landed(made),
-                None => _ = self.touched.stirred.let_through.insert(step.seen().object),
+            step.made().into_iter().for_each(|made| self.show_landed(made));
+            let id = step.seen().object;
+            let is_kept_now = || {
+                let record = self.view().decoded(id);
+                record.admitted.is_some() && record.is_removed_directory()
+            };
+            if step.made().is_none() || is_kept_now() {
+                self.touched.stirred.let_through.insert(id);
             }
         }
         self.header.totals.held_entries -= 1;
