@@ -219,6 +219,7 @@ impl Edit<'_, '_> {
             return;
         }
         self.tree.touched.has_local_change = true;
+        self.join_overtaking_drafts();
         let joined = self.drafts();
         self.urgent |= !joined.is_disjoint(&self.follows);
         let is_in_doubt = |id: &DraftId| self.tree.view().draft(*id).is_some_and(|draft| draft.is_in_doubt);

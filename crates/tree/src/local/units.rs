@@ -10,7 +10,8 @@
 //! The last two are *families*. Only the author decides, and a wrong unit costs nothing but delay.
 //!
 //! Drafts fall due out of order: a new file lingers for a quarter of a second, and a delete for two. In a unit none falls due
-//! before an earlier one, and one that cannot wait takes the earlier ones along.
+//! before an earlier one, and one that cannot wait takes the earlier ones along. One that is changed again would thereby
+//! fall behind those that followed its first change, so they join it.
 
 use std::collections::BTreeSet;
 
@@ -126,6 +127,24 @@ impl Edit<'_, '_> {
             }
         }
         units
+    }
+
+    /// Has the same user's drafts join the edit, that were changed in a unit since one of its own.
+    pub fn join_overtaking_drafts(&mut self) {
+        let (view, own) = (self.tree.view(), self.drafts());
+        let may_join = |it: &Draft| it.timer.is_some() && !it.is_in_doubt && it.uid == self.by.uid;
+        let mut later = BTreeSet::new();
+        for draft in own.iter().filter_map(|id| view.draft(*id)).filter(may_join) {
+            for prefix in draft.units.iter().copied().map(listing) {
+                let from = prefix.clone().number(draft.changed.count + 1);
+                let rows = view.rows.scan(Table::Meta, prefix.as_ref(), from.as_ref());
+                later.extend(rows.map(|(_, row)| DraftId(decode_row(Table::Meta, &row))));
+            }
+        }
+        let later = later.difference(&self.follows).filter_map(|id| view.draft(*id)).filter(may_join);
+        for object in Vec::from_iter(later.map(|draft| draft.objects[0])) {
+            self.open(object);
+        }
     }
 
     /// When a draft in `units` is due, that has waited since `started_ms` and would otherwise be at `due_ms`.
