@@ -160,6 +160,14 @@ impl World {
             held.iter().any(|it| !it.entries.is_empty()),
             "shown: an entry waits behind another origin's",
         );
+        let awaits_revision = |entry: &Entry| {
+            entry.after().is_some_and(|it| it.units.is_empty() && !it.versions.is_empty())
+                && entry.changes().all(|(_, op)| matches!(op.action, Action::Delete { .. }))
+        };
+        self.tally.count_if(
+            waiting.iter().any(|id| awaits_revision(self.archive.entry(*id))),
+            "shown: a deleted file, until its revision lands",
+        );
         Ok(admitted)
     }
 
