@@ -1,5 +1,5 @@
 # In the simulator, a file that was moved and deleted shows again when that draft is sealed
-Status: open
+Status: fixed
 
 **Found by** the simulator's seed 1000883.
 **How it showed.** One site moves a file out and deletes it. Another closes and moves its folder, and saves the file. Sealing brings the old version back, though the draft was said to hide nothing.

@@ -1,5 +1,5 @@
 # In the simulator, `resolve --keep original` is refused while the copy is locked, if another site's change waits for that lock
-Status: open
+Status: fixed
 
 **Found by** the simulator's seed 1000867.
 **How it showed.** A conflict copy is locked, and another site has settled the conflict and moved the original. Keeping the original here is refused as if something had changed.

@@ -1,5 +1,5 @@
 # In the simulator, a restored site with no retention shows a file under another name than the reference
-Status: open
+Status: fixed
 
 **Found by** the simulator's seed 1001952.
 **How it showed.** The primary is lost, the fleet forgets a version, and a site is restored from a backup that has it and saves over it.

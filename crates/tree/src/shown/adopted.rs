@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, HashMap};
 use hawser_model::{ObjectId, Seen};
 
 use super::face::Face;
-use crate::Tree;
+use super::record::Record;
+use crate::{Branch, Tree, View};
 
 impl Tree<'_> {
     /// Notes that the command has given these objects their new states all at once.
@@ -24,24 +25,46 @@ impl Tree<'_> {
         let (view, mut by_place, mut by_body) = (self.view(), HashMap::new(), HashMap::new());
         for &id in &self.touched.adopted {
             let record = view.record(id);
-            for branch in record.incoming().filter(|_| record.sealed_faces(id).is_empty()) {
-                // The deleter need not have had a version that the primary lacks, whose author may be at sea.
-                by_place.extend(branch.head.stored.then(|| (branch.place.clone(), id)));
+            for branch in record.blank_branches(id) {
+                // Whoever took the file away need not have had a version that the primary lacks, whose author may be at sea.
+                let is_own_doing = || changed.get(&id).is_some_and(|was| view.has_left_for(was, branch));
+                by_place.extend((branch.head.stored || is_own_doing()).then(|| (branch.place.clone(), id)));
                 let first = view.old_version(Seen { object: id, version: id.0 }).map(|it| it.version.body);
-                by_body.extend(first.into_iter().chain([branch.head.body.clone()]).map(|body| (body, id)));
+                let bodies = first.into_iter().chain([branch.head.body.clone()]);
+                by_body.extend(bodies.filter(|_| record.sealed_faces(id).is_empty()).map(|body| (body, id)));
             }
         }
         let awaited = |id: &ObjectId| {
             let (was, record) = (changed.get(id)?, view.record(*id));
-            let is_free =
-                |old: &Face| view.tenants_at(&old.place).is_empty() && !view.awaits_refill(&old.place);
+            let is_gone = record.faces(*id).is_empty();
+            let heir_of = |old: &Face| {
+                let is_free = view.tenants_at(&old.place).is_empty() && !view.awaits_refill(&old.place);
+                by_place.get(&old.place).filter(|heir| is_free && (is_gone || *heir == id))
+            };
             let branches = record.object.iter().flat_map(|object| &object.branches);
-            let backups =
-                branches.filter_map(|it| by_body.get(&it.head.body).filter(|_| it.removal().is_some()));
-            let mut heirs =
-                was.iter().filter_map(|old| by_place.get(&old.place).filter(|_| is_free(old))).chain(backups);
-            heirs.next().filter(|_| record.faces(*id).is_empty()).map(|heir| (*id, *heir))
+            let backups = branches
+                .filter_map(|it| by_body.get(&it.head.body).filter(|_| is_gone && it.removal().is_some()));
+            was.iter().filter_map(heir_of).chain(backups).next().map(|heir| (*id, *heir))
         };
         self.touched.adopted.iter().filter_map(awaited).collect()
+    }
+}
+
+impl View<'_> {
+    /// Whether a file that `was` at the place of its incoming `side` has been deleted or moved by nobody but who saved or kept that.
+    fn has_left_for(&self, was: &[Face], side: &Branch) -> bool {
+        let Some(old) = was.iter().find(|old| old.place == side.place) else { return false };
+        let Some(own) = self.branch_of(old.seen) else { return false };
+        let mover = (own.place != old.place && own.pinned_from.is_none()).then_some(own.arrival.by.site);
+        let mut takers = own.dismissed.map(|it| it.by.site).into_iter().chain(mover);
+        takers.all(|site| site == side.head.by.site || side.keepers.iter().any(|it| it.site == site))
+    }
+}
+
+impl Record {
+    /// The incoming branches at whose places nothing of the object is shown.
+    pub(super) fn blank_branches(&self, id: ObjectId) -> impl Iterator<Item = &Branch> {
+        let shown = self.sealed_faces(id);
+        self.incoming().filter(move |branch| shown.iter().all(|face| face.place != branch.place))
     }
 }

@@ -169,8 +169,8 @@ impl Tree<'_> {
             return;
         }
         let record = self.view().record(file);
-        let is_blank = (record.incoming().next().is_some() || record.is_held_back())
-            && record.sealed_faces(file).is_empty();
+        let is_blank = record.blank_branches(file).next().is_some()
+            || record.is_held_back() && record.sealed_faces(file).is_empty();
         for id in waiting {
             let awaited = self
                 .view()

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use hawser_model::{Action, Entry, EntryId, Place, Seen};
-use hawser_tree::View;
+use hawser_rules::Position;
+use hawser_tree::{View, Want};
 
 use super::logs::version_made;
 use super::{Checked, Promise::LateBytes, ensure};
@@ -58,7 +59,7 @@ impl Successors {
 }
 
 /// Checks a slice of an adoption, which has no entries to say who had what. A file that has forked has left its name
-/// too early if a side that the primary holds is on its way to that name. A conflict name is not its file's own, and may go.
+/// too early if another side is on its way to that name. A conflict name is not its file's own, and may go.
 pub fn names_outlast_adoption(before: &Tree, after: &Tree, view: &View) -> Checked {
     for node in before.nodes().filter(|node| !node.item.is_copy) {
         let Some(at) = node.at.as_ref().filter(|at| after.holder(at).is_none()) else { continue };
@@ -66,9 +67,33 @@ pub fn names_outlast_adoption(before: &Tree, after: &Tree, view: &View) -> Check
         let is_its_own = |dir: &&Node| dir.members.iter().any(|seen| seen.object == node.item.place.parent);
         let (id, place) = (node.item.seen.object, Place { name: at.name.clone(), ..node.item.place });
         let is_early = after.node(at.dir).filter(is_its_own).is_some()
-            && view.wants_of(id).iter().any(|want| want.stored && want.place == place)
+            && view
+                .wants_of(id)
+                .iter()
+                .any(|want| want.place == place && !is_third_sites_doing(view, node, want))
             && view.object(id).is_some_and(|object| object.has_forked());
         ensure!(!is_early, LateBytes, "{} is missing from {after} until its bytes land", node.path);
     }
     Ok(())
+}
+
+/// Whether a file has been deleted or renamed by a site that neither saved nor kept `want`, whose bytes the primary lacks.
+/// To wait for those would hide one site's work for as long as another is away.
+fn is_third_sites_doing(view: &View, file: &Node, want: &Want) -> bool {
+    let Some((own, fork)) = view.branch_of(file.item.seen).zip(view.branch_of(want.seen)) else {
+        return false;
+    };
+    let Some(object) = view.object(file.item.seen.object) else { return false };
+    let Some(shown) = view.find(&object, file.item.seen) else { return false };
+    let deletes = object.branches.iter().enumerate().filter_map(|(branch, it)| {
+        let delete = it.dismissed?;
+        let covers_it = object.descends(Position { branch, depth: delete.depth }, shown.position());
+        covers_it.then_some((delete.by.site, delete.lamport))
+    });
+    let is_renamed = own.place != file.item.place && own.pinned_from.is_none();
+    let mut deeds = deletes.chain(is_renamed.then_some((own.arrival.by.site, own.arrival.lamport)));
+    !want.stored
+        && deeds.any(|(site, at)| {
+            site != want.author && fork.keepers.iter().all(|it| it.site != site || it.at < at)
+        })
 }

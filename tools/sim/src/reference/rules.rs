@@ -127,13 +127,9 @@ impl Reference {
                 self.lines[index].journeys = line.journeys;
                 self.lines[index].spellings = line.spellings;
                 self.lines[index].assumed_owner = if is_known { line.assumed_owner } else { Some(deed.uid) };
-                self.add_version(
-                    *version,
-                    index,
-                    is_known.then_some(seen.version),
-                    (body, *mtime, attrs),
-                    deed,
-                );
+                // A forgotten version counts as its file's first.
+                let base = [seen.version, seen.object.0].into_iter().find(|it| !self.versions[it].forgotten);
+                self.add_version(*version, index, base, (body, *mtime, attrs), deed);
                 if let Some(deleter) = deleter {
                     self.lines[index].arrival = deed;
                     if !self.versions[&line.head].absorbed {

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use hawser_model::{Entry, EntryId, Seen, Time};
+use hawser_model::{Action, Entry, EntryId, Seen, Time};
 use hawser_replica::{Command, Log, execute};
 use hawser_tree::View;
 use hawser_tree::storage::{Rows, Txn};
@@ -169,23 +169,6 @@ impl World {
             "shown: a deleted file, until its revision lands",
         );
         Ok(admitted)
-    }
-
-    /// A site lets go of a version when it shows a later one. It does not have it again because that one is forgotten.
-    pub(super) fn let_go_of_forebears(&mut self, index: SiteIndex, forgotten: &[Seen]) {
-        let disk = &mut self.sites[index].disk;
-        let making = |seen: Seen| {
-            let mut ops = self.archive.entries().flat_map(|entry| entry.ops.iter().map(|op| (entry.id, op)));
-            ops.find(|(_, op)| op.made() == Some(seen)).map(|(entry, op)| (entry, op.seen))
-        };
-        let base_of = |seen: &Seen| Some(making(*seen)?.1).filter(|base| base != seen);
-        for seen in forgotten {
-            if disk.here.contains(seen)
-                && making(*seen).is_some_and(|(entry, _)| !disk.waiting.contains(&entry))
-            {
-                std::iter::successors(base_of(seen), base_of).for_each(|old| _ = disk.here.remove(&old));
-            }
-        }
     }
 
     fn still_waiting(&self, index: SiteIndex, here: &HashSet<Seen>) -> BTreeSet<EntryId> {

@@ -221,16 +221,11 @@ impl World {
         ) {
             gained.iter().for_each(|entry| self.gone.allow(entry));
         }
-        let forgets =
-            gained.iter().flat_map(|entry| &entry.ops).filter(|op| op.action == hawser_model::Action::Forget);
-        self.let_go_of_forebears(index, &Vec::from_iter(forgets.map(|op| op.seen)));
         if was_adopting {
-            // It may have had a version forgotten in a commit that it now takes back.
-            let forgotten =
-                Vec::from_iter(self.archive.forgotten().filter(|seen| !self.view(index).has_landed(*seen)));
-            self.let_go_of_forebears(index, &forgotten);
             let (disk, versions) = (&mut self.sites[index].disk, self.archive.versions());
-            forgotten.iter().for_each(|seen| _ = disk.here.remove(seen));
+            // It may have had a version forgotten in a commit that it now takes back.
+            let forgotten = self.archive.forgotten().filter(|seen| !View::new(&disk.rows).has_landed(*seen));
+            forgotten.for_each(|seen| _ = disk.here.remove(&seen));
             // It may land a version by itself, as when that comes in the log.
             disk.here.extend(
                 versions.map(|(seen, _)| seen).filter(|seen| View::new(&disk.rows).has_landed(*seen)),
