@@ -124,7 +124,12 @@ impl<'a> Teller<'a> {
     fn has_stayed(&self, line: Line, after: &State) -> bool {
         match after.exists {
             true => !self.just_deleted.contains(&line),
-            false => after.version.body.is_directory() && self.rewind.shown(line).is_some(),
+            // One whose removal waits for bytes is still shown, and has not been kept.
+            false => {
+                after.version.body.is_directory()
+                    && self.rewind.shown(line).is_some()
+                    && !self.rewind.view.is_held_back(line.0)
+            }
         }
     }
 
