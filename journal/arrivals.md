@@ -57,6 +57,18 @@ None but the last was built, so there are no numbers for them.
 - Pinning was not enough for a busy unit. Fresh saves are fetched newest first, and the pinned version never had its turn. Only a real fleet showed that.
 - `status.txt` named a deleted private file that the listing hid.
 
+## What a tester found
+
+| Fault | Cause, and the mend | Story |
+|---|---|---|
+| A drawing that was saved with a backup every 3 s stayed at its first save for 24 more. 0ec16ca0 advanced six times | Only units had cuts. Now any lane has | `busy-drawing-with-backup-keeps-arriving` |
+| Git aboard was "currently rebasing" | A directory was made at once and removed late. In a unit it now stays only once its making is admitted | `finished-rebase-leaves-no-directory-aboard` |
+| `hawser log` said that a directory "was kept" | It went by what was shown | The same |
+| Random work in a marked folder showed five states in 137 calls that nobody had | A draft that was changed again fell behind later ones. Those now join it, if they are the same user's | `packed-young-file-keeps-its-units-order` |
+
+These held on real fleets: archives, conflicting shapefiles, an absent vessel, rights that close, local changes to held files, a primary that is rebuilt or retires a site while it holds entries,
+and random work at three sites through an upgrade, a rollback and the raising of the level. Two bugs are open: `locked-database-falls-behind-its-unit` and `equal-shapefiles-conflict`.
+
 ## Bugs that it ends
 
 - `git-gc-takes-vessels-own-commits`, `second-git-gc-takes-vessels-own-commits`: a git directory is a unit.

@@ -635,7 +635,6 @@ Seed 224 of the new `dry-run-differs-from-pass` was set apart as a known failure
 | Five assertions in `content/tests/store/recovery.rs` | They ask `prove` where they asked `find_damage_in`, and expect the same | Stricter: a file that is absent or unknown no longer passes for one with no damage |
 | `new-disk-in-site-of-two-never-catches-up` | It ended at the advice to recover. It now follows that, and goes on to its verdict | Stricter. It found `token-just-after-recovery-is-refused` |
 | The control of `retiring-drops-version-of-absent-author` | With Oslo switched off the retirement is now refused, so the control could not be tried. Oslo now stays within reach there. The story is unchanged | By the tester: the same trade |
-| Test | Change | Verdict |
 
 ## With held entries
 
@@ -643,19 +642,24 @@ Each of these demanded that a change shows ahead of bytes which it [now waits fo
 
 | Test | Change | Verdict |
 |---|---|---|
-| The simulator's `LateBytes` | It no longer excuses a third site. It takes what the author had at a name from the author's tree, and the held entries must equal the reference's. Its tally has another name | Awaits a verdict |
-| The simulator's check of the indexes, and `is_only_history` | A pinned version counts as wanted, and `After` as no change | Awaits a verdict |
-| `renamed-copys-saves-show-under-originals-name` | It needed the rename and the later save to show before the original's bytes. It now demands that exactly the old file shows meanwhile, that `status` says why, and that both files are right afterwards | Awaits a verdict |
-| `withheld-version-escapes` | Its moves now wait, so 0ec16ca0 plays its steps up to the withheld versions, and this release the rest. Steps and verdict are the same. `moved-file-waits-for-its-cleaned-version` plays two of its three ways at level 5 | Awaits a verdict |
-| `conflicts::a_site_shows_what_it_had…`, `privacy::what_was_deleted_or_saved_over…` | The file stays at its old place until the moved version has landed | Awaits a verdict |
-| `resolving::the_original_is_kept…` | It ends with one more copy. Skarv deleted that before it was shown that Bergen had moved it aside | Awaits a verdict |
-| `revisions::it_gives_way_to_a_file_that_wants_its_name` | Now `a_file_that_wants_its_name_waits_with_the_delete` | Awaits a verdict |
-| `revisions::a_folder_that_is_replaced…` | The old folder keeps its files under a conflict name, where it used to go | Awaits a verdict |
-| Three stories of backups in `saves`, and one in `scale` | The old file stays under its own name while its backup's entry is held, where it stood in under the backup's. One now ends with an `edit-delete` record, and one with a copy | Awaits a verdict |
-| `scripts/break-rules` | Three breaks of deleted code are gone, three of held entries are new, and six follow their code. It was not run, and seven other breaks were already out of date | Awaits a verdict |
+| The simulator's `LateBytes` | It no longer excuses a third site. It takes what the author had at a name from the author's tree, and the held entries must equal the reference's. Its tally has another name | By a tester: stricter for entries. But it no longer ran during an adoption. `names_outlast_adoption` restores that for sides that the primary holds. **Refused** for the others: as strict, it would also fail for an unstored side whose own author, keeper or pin has emptied the name. The tally of revisions had come to count any held entry, and is restored |
+| The simulator's check of the indexes, and `is_only_history` | A pinned version counts as wanted, and `After` as no change | As strict, by a tester. A pin counts only while entries are held, and a settled site must hold none |
+| `renamed-copys-saves-show-under-originals-name` | It needed the rename and the later save to show before the original's bytes. It now demands that exactly the old file shows meanwhile, that `status` says why, and that both files are right afterwards | An allowed trade, by a tester: a wait, with the exact state demanded before and after |
+| `withheld-version-escapes` | Its moves now wait, so 0ec16ca0 plays its steps up to the withheld versions, and this release the rest. Steps and verdict are the same. `moved-file-waits-for-its-cleaned-version` plays two of its three ways at level 5 | As strict, by a tester. `resolve` on a withheld version is tried only below level 5 |
+| `conflicts::a_site_shows_what_it_had…`, `privacy::what_was_deleted_or_saved_over…` | The file stays at its old place until the moved version has landed | An allowed trade, by a tester: a wait. Both demand the whole listing |
+| `resolving::the_original_is_kept…` | It ends with one more copy. Skarv deleted that before it was shown that Bergen had moved it aside | An allowed trade, by a tester: a listed copy |
+| `revisions::it_gives_way_to_a_file_that_wants_its_name` | Now `a_file_that_wants_its_name_waits_with_the_delete` | An allowed trade, by a tester: a wait. It now also demands the end |
+| `revisions::a_folder_that_is_replaced…` | The old folder keeps its files under a conflict name, where it used to go | An allowed trade, by a tester: a copy for the time of the wait, and the same end |
+| Three stories of backups in `saves`, and one in `scale` | The old file stays under its own name while its backup's entry is held, where it stood in under the backup's. One now ends with an `edit-delete` record, and one with a copy | An allowed trade, by a tester: a wait, or a listed record. Every version is still demanded in the end |
+| `scripts/break-rules` | Three breaks of deleted code are gone, three of held entries are new, and six follow their code. It was not run, and seven other breaks were already out of date | Accepted by a tester, who did not run it either |
+| The reference's `dismissed_by`, and `let_go_of_forebears` | The first of two deletes counts. A site does not regain what a forgotten version had replaced | As strict, by a tester: the tree must still equal the reference, and the checks for losses are unchanged |
+| The simulator's `resolve` | It makes its calls in `in_safe_order`, as a node does | As strict, by a tester |
+| The reference's `keep_directories` | A directory whose making in a unit is held does not outlast its removal | The tester's own change. Awaits a verdict |
 
 ## Inode numbers at a rebuilt site
 
+| Test | Change | Verdict |
+|---|---|---|
 | `rebuilt-site-forgets-stale-editor` | Only the setup. It used up inode numbers with empty files that never reached the log, which such files now do, so it could not be tried. It now uses another site's folders. It still demands that the directory's number has changed | As strict, by an independent reading |
 
 The same reader judged the new control of `retiring-drops-version-of-absent-author` an allowed trade. It no longer covers a third site that is switched off and intact.

@@ -22,14 +22,16 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (29)
+## Open, and not reached (30)
 
 - [backup-keeps-failing-for-damaged-save](backup-keeps-failing-for-damaged-save.md): Backups keep failing for a damaged save that has been made again
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
 - [crash-after-directory-sync-publishes-empty-file](crash-after-directory-sync-publishes-empty-file.md): A crash after the sync of a directory gives every site an empty file that nobody saved
+- [equal-shapefiles-conflict](equal-shapefiles-conflict.md): Two sites that copy in the same shapefile get a conflict copy of each part
 - [far-chmod-refuses-owners-nfs-save](far-chmod-refuses-owners-nfs-save.md): Another site's chmod refuses the owner's save through NFS
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
+- [locked-database-falls-behind-its-unit](locked-database-falls-behind-its-unit.md): A marked folder's later changes show ahead of a database that is locked
 - [mirror-at-restored-site-keeps-what-source-closed](mirror-at-restored-site-keeps-what-source-closed.md): If the whole site that runs `import --mirror` is put back from old disks, later passes can leave open what the source has closed
 - [mirror-brings-lost-file-back-in-the-open](mirror-brings-lost-file-back-in-the-open.md): A mirror brings a lost file back where the source no longer has it
 - [mirror-takes-dismissed-loss-for-delete](mirror-takes-dismissed-loss-for-delete.md): A mirror takes a lost file whose record is closed for a deleted one
@@ -51,10 +53,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
-- [twice-renamed-backup-hides-file](twice-renamed-backup-hides-file.md): A file that gets two backup names in turn is missing elsewhere until its bytes arrive
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (876)
+## Fixed (877)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -880,6 +881,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [touch-joins-anothers-writes](touch-joins-anothers-writes.md): `touch` on a file that another program was writing returned before it was durable
 - [tried-backup-takes-live-nodes-locks](tried-backup-takes-live-nodes-locks.md): A copy of a node's disk that is started beside the live site passes for that node, and takes its locks
 - [truncation-on-own-node-reads-as-zeros](truncation-on-own-node-reads-as-zeros.md): A read during a truncation on the same node gave zeros
+- [twice-renamed-backup-hides-file](twice-renamed-backup-hides-file.md): A file that gets two backup names in turn is missing elsewhere until its bytes arrive
 - [twice-renamed-save-leaves-name-missing](twice-renamed-save-leaves-name-missing.md): After `rsync --delay-updates`, other sites had no file until the new bytes came
 - [twice-saved-temporary-files-revive-old-deletes](twice-saved-temporary-files-revive-old-deletes.md): If a job keeps saving temporary files twice and removing them, `restore` of their folder also brings back older deletes
 - [twin-behind-third-site-leaves-deleted-file](twin-behind-third-site-leaves-deleted-file.md): If two copies of a site run, and reach the primary only through a third, `wait` lets one go that alone has a deleted file
