@@ -31,6 +31,8 @@ The simulator's `reference/admit.rs` is this table, and excuses no third site. T
 | Showing | `replica/src/replay/detour.rs` | An object with held moves or removals is folded a second time without them. Saves are in both folds, so both have the same branches. Users act on the second |
 | Busy units | `held/cut.rs` | Only a file's newest version is fetched, so a busy unit might never be whole. Once bytes have landed in vain, the versions of one state are pinned, and fetched first |
 | Rows of 0.2 | `shown/legacy.rs` | What that release had frozen stays so until its bytes land. Nothing new is frozen for bytes, but by an adoption (`shown/adopted.rs`) |
+| Below level 5 | `held/early.rs` | An entry that would be held has its files frozen instead, for the same versions. [Why](#below-level-5) |
+| The past | `replica/src/log/landings.rs` | A row says when a held entry was admitted, and another which versions a landing has skipped |
 
 Commits, digests and fetching know nothing of this. A site acknowledges no entry that it holds, so nothing that it shows is forgotten.
 
@@ -48,6 +50,26 @@ None but the last was built, so there are no numbers for them.
 | Have the opening of a folder wait for the deletes held in it | Rights would wait for bytes. A listing leaves the name out instead |
 | Hold entries, and fold around them | Built |
 
+## Below level 5
+
+Any node may go back to 0.2 until the level is raised, and a site's leader may be either release from one command to the next.
+
+| Option | Why not |
+|---|---|
+| Hold nothing | Built first. A file that another was moved over went missing, which 0.2 did not allow |
+| Hold entries all the same | 0.2 refuses a record with a held version, and a header that counts held entries |
+| Keep the held state in rows beside the records | A leader of 0.2 would commit past them, so each change of leader would need them rebuilt |
+| Freeze the entry's files, by the same rule | Built. 0.2 knows frozen files, and lets them go when the awaited file changes |
+
+It is coarser. A file's later changes extend its wait, and another site's change ends it. Without `After` nothing waits for a unit, a revision, or the other side of a conflict.
+While a file is locked, a command that replaces files still reads all that are frozen, as in 0.2.
+
+## The cost of a save
+
+At first, writing 100,000 files took 93.2 s (92.5 to 94.0) where it had taken 74.8 s (73.8 to 78.2). In a profile of one node, 18% of the time in commands went to finding units and wording `After`.
+Each edit and each seal climbed to the root, and looked for three companions with twelve reads. Now a draft that stays in no unit is not asked again until it is sealed,
+a command climbs from each folder once, and companions take five reads.
+
 ## Wrong guesses
 
 - A draft that is split into several entries needs all its versions in each. The first part's delete otherwise ran ahead.
@@ -56,6 +78,8 @@ None but the last was built, so there are no numbers for them.
 - Guards were made from the logged branch, so a save could carry out a move that was held.
 - Pinning was not enough for a busy unit. Fresh saves are fetched newest first, and the pinned version never had its turn. Only a real fleet showed that.
 - `status.txt` named a deleted private file that the listing hid.
+- Sealing a unit's drafts by their last changes is not their order. One that is changed again must be joined by those that followed its first change.
+- Only units had cuts, so a drawing that was saved with a backup faster than it crossed never arrived. A tester found that, and an empty `rebase-merge` that stopped git.
 
 ## What a tester found
 
@@ -78,10 +102,14 @@ and random work at three sites through an upgrade, a rollback and the raising of
 - `gzip-takes-vessels-own-survey`: the delete names the archive.
 - `shapefile-gets-two-sites-halves`, `shapefiles-conflict-copy-cannot-be-opened`: an entry that saves one part saves all, and their copies share a tag.
 - `opened-folder-lists-deleted-private-name`: the listing leaves it out for those who could not have seen it.
+- `twice-renamed-backup-hides-file`: the first rename waits with the second.
+- `past-shows-version-that-never-landed`: the past counts a version only if it or a later one has landed, and an entry from its admission.
+- `guarded-file-opens-stale`: a save that is on its way from a site within reach stands for its notice.
 
 ## What it does not do
 
-- Below level 5 nothing new is held, which is less than 0.2 did. Order is also lost where a site adopts a state.
+- Order is lost where a site adopts a state.
+- A guard outlasts its notice only if that site has given some notice since its gateway started, since nothing else tells the mount that it is within reach.
 - Directories are made and moved at once, also in a unit. A mark covers only later changes.
 - A shapefile that takes more than a second to write may be logged in pieces. `resolve` settles each part alone.
 - A group of entries that need each other is admitted in one command, however large it is.

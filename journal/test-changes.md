@@ -652,9 +652,11 @@ Each of these demanded that a change shows ahead of bytes which it [now waits fo
 | `revisions::a_folder_that_is_replaced…` | The old folder keeps its files under a conflict name, where it used to go | An allowed trade, by a tester: a copy for the time of the wait, and the same end |
 | Three stories of backups in `saves`, and one in `scale` | The old file stays under its own name while its backup's entry is held, where it stood in under the backup's. One now ends with an `edit-delete` record, and one with a copy | An allowed trade, by a tester: a wait, or a listed record. Every version is still demanded in the end |
 | `scripts/break-rules` | Three breaks of deleted code are gone, three of held entries are new, and six follow their code. It was not run, and seven other breaks were already out of date | Accepted by a tester, who did not run it either |
-| The reference's `dismissed_by`, and `let_go_of_forebears` | The first of two deletes counts. A site does not regain what a forgotten version had replaced | As strict, by a tester: the tree must still equal the reference, and the checks for losses are unchanged |
+| The reference's `dismissed_by` | The first of two deletes counts | As strict, by a tester: the tree must still equal the reference, and the checks for losses are unchanged |
 | The simulator's `resolve` | It makes its calls in `in_safe_order`, as a node does | As strict, by a tester |
-| The reference's `keep_directories` | A directory whose making in a unit is held does not outlast its removal | The tester's own change. Awaits a verdict |
+| The reference's `keep_directories` | A directory whose making in a unit is held does not outlast its removal | As strict, by the developer, who did not write it. The tree must still equal the reference, and only an empty directory that its author has removed is left out |
+| The reference's saves on forgotten versions | They descend from the file's first version, as `rules/src/forget.rs` says | Awaits a verdict |
+| The simulator's `names_outlast_adoption` | It has the old check's one excuse, for a third site's doing, and no other. It does not run below level 5 outside adoptions | Awaits a verdict |
 
 ## Inode numbers at a rebuilt site
 
