@@ -72,7 +72,7 @@ impl View<'_> {
     /// The versions that are being fetched, and with which `entries` would be admitted. It reads entries only as it goes on.
     pub fn awaited_by(&self, entries: impl IntoIterator<Item = EntryRef>) -> impl Iterator<Item = Want> {
         let mut due = Vec::from_iter(entries);
-        let (mut met, mut objects) = (BTreeSet::new(), BTreeSet::new());
+        let (mut met, mut found) = (BTreeSet::new(), BTreeSet::new());
         let next = move || {
             let Some(held) = Some(due.pop()?).filter(|at| met.insert(*at)).and_then(|at| self.held_entry(at))
             else {
@@ -81,10 +81,10 @@ impl View<'_> {
             due.extend(&held.follows);
             let mut wants = Vec::new();
             for (seen, ways) in self.unmet_needs(&held) {
-                let lacking =
-                    if objects.insert(seen.object) { self.wants_of(seen.object) } else { Vec::new() };
                 let is_later = |want: &Want| want.seen == seen || self.is_made_from(want.seen.version, seen);
-                for want in lacking.into_iter().filter(is_later) {
+                for want in
+                    self.wants_of(seen.object).into_iter().filter(is_later).filter(|it| found.insert(it.seen))
+                {
                     due.push(EntryRef { lamport: want.lamport, origin: want.seen.version.origin });
                     wants.push(want);
                 }
