@@ -193,6 +193,10 @@ pub enum Action {
     },
     /// The file, made by this entry, is that version under a backup's name. The entry deletes the version.
     RenamedFrom(Seen),
+    /// The author is replacing or deleting the version, with no proof of having read it. It gets a record, and is not forgotten while that is open.
+    Unread,
+    /// Closes that record.
+    Reviewed,
     /// Says what the whole entry is shown after. It is the entry's last operation, and does nothing to the object that it names.
     After(After),
 }
