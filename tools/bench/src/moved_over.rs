@@ -34,7 +34,8 @@ pub struct Arguments {
 pub fn run(run: &Run, &Arguments { files: count }: &Arguments) -> Result<()> {
     let bed = Testbed::start_in_port(run, firm(1, 1, 2.0))?;
     let (shore, vessel) = (bed.root(SHORE), bed.root(VESSEL));
-    let path = |top: &str, n: usize| PathBuf::from(format!("{top}/{}/{n}.dat", n / FILES_PER_DIRECTORY));
+    // The kernel lets only one rename between directories run at a time.
+    let path = |top: &str, n: usize| PathBuf::from(format!("{}/{top}-{n}.dat", n / FILES_PER_DIRECTORY));
     let bytes =
         |top: &str, n: usize| noise(run.seed ^ (2 * n + usize::from(top == "new")) as u64, FILE_BYTES);
     let import = |top: &str| {
