@@ -5,8 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Added, AttrChange, Attrs, Barriers, Body, Lamport, Name, ObjectId, Passage, Seen, SiteId,
-    Time, VersionId,
+    AccessChange, Added, After, AttrChange, Attrs, Barriers, Body, Lamport, Name, ObjectId, Passage, Seen,
+    SiteId, Time, VersionId,
 };
 
 /// Where an object wants to be. Several may want one place; the names shown are derived from that.
@@ -197,6 +197,8 @@ pub enum Action {
     Unread,
     /// Closes that record.
     Reviewed,
+    /// Says what the whole entry is shown after. It is the entry's last operation, and does nothing to the object that it names.
+    After(After),
 }
 
 /// What an [`Action::Absent`] says. Each says more than the one before.

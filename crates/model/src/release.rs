@@ -26,6 +26,8 @@ impl Level {
     pub const BACKDATING: Self = Self(4);
     /// Adds the tally by which a mirror notices that its memory is an old copy.
     pub const TALLIES: Self = Self(4);
+    /// Adds the bytes that a rule keeps waiting to a gateway's account of its links.
+    pub const FORECASTS: Self = Self(5);
     /// Adds [`crate::Action::Heir`].
     pub const HEIRS_OF_FOLDERS: Self = Self(4);
     /// Adds [`crate::Action::RestoredAs`].
@@ -52,6 +54,8 @@ impl Level {
     pub const LASTING_RECORDS: Self = Self(5);
     /// Adds share modes between a site's nodes, and the site's notes of the saves that Samba's clients have begun.
     pub const SAMBA_MODULE: Self = Self(5);
+    /// Adds [`crate::Action::After`], and the rows of the entries that wait for bytes.
+    pub const ARRIVALS: Self = Self(5);
 }
 
 /// What a program, or a whole site, can work with. It is in every greeting, so it never gains a field.

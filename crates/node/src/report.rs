@@ -119,6 +119,12 @@ pub struct SiteReport {
     /// The fleet's lasting records of unread work, whoever may see them.
     #[serde(default, with = "Added::<6404>")]
     pub unread_records: u64,
+    /// Other sites' changes that are in its log, and are not shown until the bytes which go with them are here.
+    #[serde(default, with = "Added::<7310>")]
+    pub held_changes: u64,
+    /// A few of the files that those wait for, as far as the caller could list them.
+    #[serde(default, with = "Added::<7311>")]
+    pub waits_for: Vec<String>,
 }
 
 /// One node of the site.
@@ -221,6 +227,9 @@ pub struct PathReport {
     /// Whether it is committed, with all that the caller could list beneath it, if that can be told.
     #[serde(with = "Added::<3905>")]
     pub all_committed: Option<bool>,
+    /// A few of the files for whose bytes another site's change to it, or beneath it, waits.
+    #[serde(default, with = "Added::<7312>")]
+    pub waits_for: Vec<String>,
     /// The nodes of this site that may have unsaved writes to it, and have not answered. JSON has it only if there are any.
     #[serde(with = "Added::<4817>", skip_serializing_if = "Vec::is_empty")]
     pub silent_nodes: Vec<String>,

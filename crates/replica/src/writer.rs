@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Action, Entry, EntryId, FleetChange, Lamport, ObjectId, Op, Origin, Sealed, Seen, codec};
+use hawser_model::{
+    Action, Entry, EntryId, EntryRef, FleetChange, Lamport, ObjectId, Op, Origin, Sealed, Seen, codec,
+};
 use hawser_tree::storage::{Key, Table};
 use hawser_tree::{Journal, Regime, Tree};
 
@@ -11,7 +13,7 @@ use crate::charter::Charter;
 use crate::log::segment::{Commits, Held, Reader};
 use crate::log::tail::Tail;
 use crate::log::{HEAD_KEY, Head, RunRow, Tip};
-use crate::replay::{Agenda, Effort, committed_state};
+use crate::replay::{Agenda, Effort, Replay, committed_state};
 use crate::revoked::Standing;
 use crate::{Log, Sum, Term, office};
 
@@ -32,6 +34,10 @@ pub(crate) struct Writer {
     is_mid_draft: bool,
     /// The primary has committed an earlier one's word on bytes, which may have misled its heir.
     must_name_heir_again: bool,
+    /// The parts of a draft whose last has yet to come, each with its user.
+    parts: Vec<(u32, Vec<Op>)>,
+    /// A program is waiting for the command.
+    is_for_call: bool,
     /// Objects that a commit may have left alive without their newest bytes.
     pub perhaps_lost: BTreeSet<ObjectId>,
 }
@@ -45,6 +51,8 @@ impl Writer {
             opens_epoch: false,
             is_mid_draft: false,
             must_name_heir_again: false,
+            parts: Vec::new(),
+            is_for_call: false,
             perhaps_lost: BTreeSet::new(),
             tail: Tail::default(),
             agenda: Agenda::default(),
@@ -75,6 +83,9 @@ impl Writer {
             let ops = committed.map(|object| tree.restore(id, &object)).unwrap_or_default();
             self.write_from_here(tree, &ops);
         }
+        let let_through = tree.admit(!self.is_for_call);
+        Replay::show_admitted(tree, let_through);
+        crate::log::landings::note_latecomers(tree);
         let mut forsaken = tree.take_forsaken();
         if !forsaken.is_empty() {
             self.tail.flush(tree.txn());
@@ -360,6 +371,9 @@ impl Writer {
         entry.fleet.iter().for_each(|change| office::note(tree, entry.id.origin.site, entry.lamport, change));
         tree.note_dates(entry);
         tree.note_attr_edits(entry);
+        if entry.id.origin != tree.view().origin() {
+            tree.hold_if_early(entry);
+        }
         let now = tree.now();
         self.tail.hold(tree.txn(), entry, run, now)
     }
@@ -392,7 +406,7 @@ impl WriterIfNeeded {
     /// See [`Writer::finish`].
     pub fn finish(self, tree: &mut Tree) -> bool {
         let writer = self.0.or_else(|| tree.has_loose_ends().then(|| Writer::open(tree)));
-        writer.is_some_and(|writer| writer.finish(tree))
+        writer.is_some_and(|writer| Writer { is_for_call: true, ..writer }.finish(tree))
     }
 }
 
@@ -408,23 +422,28 @@ impl Journal for WriterIfNeeded {
 
 impl Journal for Writer {
     fn append(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>) {
-        self.write_draft(tree, uid, ops, true);
+        let parts = std::mem::take(&mut self.parts);
+        let all = parts.iter().flat_map(|(_, ops)| ops).chain(&ops).filter(|_| !parts.is_empty());
+        let made = Vec::from_iter(all.filter_map(Op::made));
+        parts.into_iter().for_each(|(uid, ops)| self.write_draft(tree, uid, ops, &made, false));
+        self.write_draft(tree, uid, ops, &made, true);
     }
 
-    fn append_part(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>) {
-        self.write_draft(tree, uid, ops, false);
+    fn append_part(&mut self, _: &mut Tree, uid: u32, ops: Vec<Op>) {
+        self.parts.push((uid, ops));
     }
 }
 
 impl Writer {
-    fn write_draft(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>, is_its_end: bool) {
+    /// If `ops` are only a part of a draft, all of that makes the versions `made`.
+    fn write_draft(&mut self, tree: &mut Tree, uid: u32, ops: Vec<Op>, made: &[Seen], is_its_end: bool) {
         // Only huge extended attributes on dozens of files make a draft too large for other sites to take whole.
         let (mut entry, mut bytes) = (Vec::new(), 0);
         self.is_mid_draft = true;
         let ops = tree.view().with_word_on_forks(ops);
         for op in ops {
             if bytes >= MAX_ENTRY_BYTES {
-                self.write(tree, uid, std::mem::take(&mut entry), None);
+                self.write_in_order(tree, uid, std::mem::take(&mut entry), made);
                 bytes = 0;
             }
             bytes += codec::encode(&op).len();
@@ -432,7 +451,14 @@ impl Writer {
         }
         self.is_mid_draft = !is_its_end;
         if !entry.is_empty() {
-            self.write(tree, uid, entry, None);
+            self.write_in_order(tree, uid, entry, made);
         }
+    }
+
+    /// Logs `ops`, with what other sites are to show them after.
+    fn write_in_order(&mut self, tree: &mut Tree, uid: u32, mut ops: Vec<Op>, made: &[Seen]) {
+        let entry = EntryRef { lamport: Lamport(self.head.lamport.0 + 1), origin: tree.view().origin() };
+        ops.extend(tree.word_on_order(entry, &ops, made));
+        self.write(tree, uid, ops, None);
     }
 }

@@ -355,7 +355,7 @@ pub fn apply(
             }
             Ok(Outcome::Applied)
         }
-        Action::OnFork(_) => Ok(Outcome::Applied),
+        Action::OnFork(_) | Action::After(_) => Ok(Outcome::Applied),
         Action::Unread | Action::Reviewed if is_forgotten => Ok(Outcome::AlreadyDone),
         Action::Unread => Ok(unread::open(branch, &seen.version, context)),
         Action::Reviewed => Ok(unread::close(branch, seen.version.id)),

@@ -10,8 +10,8 @@ use std::ops::Range;
 
 use hawser_model::bulky::Bulky;
 use hawser_model::{
-    Absence, Added, AttrChange, Attrs, Barriers, Body, Csn, Genesis, Keeper, Lamport, Name, ObjectId, Origin,
-    Place, Seen, SiteId, Time, VersionId,
+    Absence, Added, AttrChange, Attrs, Barriers, Body, Csn, EntryRef, Genesis, Keeper, Lamport, Name,
+    ObjectId, Origin, Place, Seen, SiteId, Time, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -510,6 +510,13 @@ impl Dismissal {
     /// A delete that saw the version at `depth`.
     pub fn new(depth: u64, &Arrival { by, lamport, .. }: &Arrival) -> Self {
         Self { depth, by, lamport, forgotten: false, absorbed: false }
+    }
+}
+
+impl Version {
+    /// The entry that made it.
+    pub fn entry(&self) -> EntryRef {
+        EntryRef { lamport: self.lamport, origin: self.id.origin }
     }
 }
 

@@ -3,6 +3,7 @@
 //! Each is checked against what is shown ([`namespace`], [`save`]), made as an [`edit`] to faces,
 //! and joins a [`draft`], which [`seal`] later turns into operations.
 
+mod after;
 mod astray;
 pub(crate) mod call;
 mod claim;
@@ -15,6 +16,7 @@ mod edit;
 mod hold;
 mod import;
 mod last_save;
+pub(crate) mod layers;
 mod life;
 mod namespace;
 mod overtaken;
@@ -28,6 +30,7 @@ mod repeat;
 mod replace;
 pub(crate) mod rescue;
 pub(crate) mod resolution;
+mod revisions;
 mod save;
 mod seal;
 mod silence;
@@ -37,6 +40,7 @@ mod stall;
 mod supplanted;
 mod twins;
 mod unfinished;
+pub(crate) mod units;
 mod unread;
 mod unseen;
 mod xattrs;

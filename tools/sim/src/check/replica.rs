@@ -32,7 +32,8 @@ pub fn equals_reference(view: &View, tree: &Tree, expected: &BTreeMap<Seen, Thin
         ensure!(
             parent == thing.parent && named,
             Promise::Reference,
-            "{path} is in the wrong place in {tree}"
+            "{path} is in the wrong place in {tree}, of which the reference has {:?}",
+            expected.keys()
         );
         let time = |mtime: Time| (!item.body.is_directory()).then_some(mtime);
         let shown = (&item.body, &item.attrs, time(item.mtime), item.is_copy);
@@ -116,17 +117,23 @@ pub fn has_the_same_unread(view: &View, tree: &Tree, expected: &BTreeMap<Seen, (
 
 /// What status and history look up agrees with the objects that it is derived from.
 pub fn indexes_agree(view: &View, tree: &Tree, archive: &Archive) -> Checked {
-    // A site also fetches the primary's version under a newer one. That is not counted as incoming.
+    // A site also fetches the primary's version under a newer one, and those that held entries need. That is not counted as incoming.
     let is_newest = |seen: Seen| {
-        view.object(seen.object)
-            .is_some_and(|it| it.branches.iter().any(|branch| branch.head.id == seen.version))
+        view.object(seen.object).is_some_and(|it| {
+            it.branches.iter().any(|it| it.head.id == seen.version && it.removal().is_none())
+        })
     };
     for want in view.wants(None).filter(|want| !is_newest(want.seen)) {
         let is_fallback = view.object(want.seen.object).is_some_and(|it| {
             let mut unstored = it.branches.iter().filter(|branch| !branch.head.stored);
             unstored.any(|branch| branch.fallback.is_some_and(|(_, version)| version == want.seen.version))
         });
-        ensure!(is_fallback, Promise::Reference, "{want:?} is wanted, though it is superseded, in {tree}");
+        let is_pinned = view.totals().held_entries > 0 && view.is_pinned(want.seen);
+        ensure!(
+            is_fallback || is_pinned,
+            Promise::Reference,
+            "{want:?} is wanted, though it is superseded, in {tree}"
+        );
     }
     for site in view.members().into_iter().map(|member| member.id) {
         let wants = view.wants(None).filter(|want| want.author == site && is_newest(want.seen));

@@ -244,7 +244,7 @@ impl Reference {
             Action::ReplaceAttrs(new) => {
                 self.set_attrs(index, *seen, attrs.uid, &attrs.changes_to(new), deed)
             }
-            Action::Create { .. } => unreachable!("dealt with above"),
+            Action::Create { .. } | Action::After(_) => unreachable!("dealt with before"),
             Action::Stored | Action::Dropped | Action::Missing | Action::Absent(_) => {
                 self.hear_of_bytes(seen.version, line.head == seen.version, action, deed)
             }
@@ -512,7 +512,8 @@ impl Reference {
             self.lines[index].note(KeepDelete, deed);
             return Rule::DeleteMetKeep;
         }
-        self.versions.get_mut(&seen).expect("its author saw it").dismissed_by = Some(deed);
+        // Of two deletes of one version, the first counts.
+        self.versions.get_mut(&seen).expect("its author saw it").dismissed_by.get_or_insert(deed);
         if line.head != seen {
             self.lines[index].note(EditDelete, deed);
             return Rule::DeleteMetEdit;

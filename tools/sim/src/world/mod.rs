@@ -20,6 +20,7 @@ use hawser_tree::storage::MemoryRows;
 use hawser_tree::{LEAST_REFILL_MS, Stopwatch, View};
 
 use crate::check::gone::Gone;
+use crate::check::late::Successors;
 use crate::check::logs::Archive;
 use crate::check::private::Privacy;
 use crate::check::replica::{Digests, indexes_agree};
@@ -49,6 +50,7 @@ pub struct World {
     ledger: Ledger,
     overwrites: Overwrites,
     gone: Gone,
+    successors: Successors,
     privacy: Privacy,
     digests: Digests,
     /// By the timestamp of a nomination, the versions that were committed then.
@@ -76,6 +78,7 @@ impl World {
             ledger: Ledger::default(),
             overwrites: Overwrites::default(),
             gone: Gone::default(),
+            successors: Successors::default(),
             privacy: Privacy::default(),
             digests: Digests::default(),
             bequests: BTreeMap::new(),
@@ -92,7 +95,7 @@ impl World {
             primary,
             root_owner: (0, 0),
             tag_format: None,
-            level: hawser_model::Release::THIS.highest,
+            level: setup.level,
         };
         for index in 0..setup.sites {
             let (site, nonce) = (world.sites[index].member(index), world.new_origin(index));
@@ -123,6 +126,11 @@ impl World {
     /// A view of a site's rows.
     pub fn view(&self, site: SiteIndex) -> View<'_> {
         View::new(self.rows(site))
+    }
+
+    /// The entries that any site holds.
+    pub fn entries(&self) -> impl Iterator<Item = &hawser_model::Entry> {
+        self.archive.entries()
     }
 
     /// What has happened so far.
