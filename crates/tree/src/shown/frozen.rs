@@ -25,8 +25,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use hawser_model::{Body, Content, Lamport, ObjectId, Place, Seen, VersionId};
-use hawser_rules::NoteKind;
-use hawser_rules::{Dismissal, Position};
+use hawser_rules::{Dismissal, NoteKind, Position};
 use serde::{Deserialize, Serialize};
 
 use crate::shown::backups::Birth;
