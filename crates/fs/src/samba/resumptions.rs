@@ -234,8 +234,9 @@ impl FileSystem {
             let has_ended = it.samba.as_ref().is_some_and(|samba| samba.word.initialized());
             it.file.ino == handle.file.ino && it.may_write() && it.process != handle.process && !has_ended
         };
-        let is_as_left =
-            state.unsaved.is_none() && state.base() == whole && self.0.handles.those(is_rival).is_empty();
+        // A file that has just been made is unsaved too.
+        let is_unchanged = state.unsaved.is_none() || whole.size == 0 && state.size() == 0;
+        let is_as_left = is_unchanged && state.base() == whole && self.0.handles.those(is_rival).is_empty();
         match bearing {
             // Somebody has settled the conflict.
             _ if !has_copy && half.size > 0 => Bearing::None,
@@ -326,8 +327,9 @@ impl FileSystem {
     async fn write_again(&self, handle: &Handle, half: Content, drop_set_id: bool) -> Result<()> {
         let site = &self.0.site;
         let _pin = site.pin(half);
+        let has_old_version = handle.file.state.lock().await.size() > 0;
         self.edit_as_it_is(handle, Edit::Truncate(0), drop_set_id).await?;
-        handle.file.update_unsaved(|unsaved| unsaved.overwritten.is_known_to_cover = true).await;
+        handle.file.update_unsaved(|unsaved| unsaved.overwritten.is_known_to_cover |= has_old_version).await;
         let mut offset = 0;
         while offset < half.size {
             let len = COPIED_AT_ONCE.min(half.size - offset);
