@@ -31,7 +31,7 @@ enum Source {
 
 impl Edit {
     /// Whether it changes or cuts any of a file's first `size` bytes.
-    fn overwrites(&self, size: u64) -> bool {
+    pub(crate) fn overwrites(&self, size: u64) -> bool {
         self.range(size).start < size
     }
 

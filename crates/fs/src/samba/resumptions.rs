@@ -40,7 +40,7 @@ impl Depth {
         match *edit {
             Edit::Append(_) => None,
             Edit::Truncate(0) => (size > 0).then_some(Self::Emptied),
-            _ if edit.range(size).start < size => Some(Self::Overwritten),
+            _ if edit.overwrites(size) => Some(Self::Overwritten),
             _ => (edit.reach(size) > size).then_some(Self::Lengthened),
         }
     }
