@@ -70,3 +70,4 @@ A client that has emptied the file, or works its way through it from the start, 
 - Durable handles, leases, listings in batches, and news of whole subtrees.
 - A process that serves one share with the module and one without can still change attributes through the second.
 - No story has two users on one connection.
+- An administrator's close is untried on 4.22, where `net rpc file close` failed in the lab.
