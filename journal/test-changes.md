@@ -642,7 +642,7 @@ Each of these demanded that a change shows ahead of bytes which it [now waits fo
 
 | Test | Change | Verdict |
 |---|---|---|
-| The simulator's `LateBytes` | It no longer excuses a third site. It takes what the author had at a name from the author's tree, and the held entries must equal the reference's. Its tally has another name | By a tester: stricter for entries. But it no longer ran during an adoption. `names_outlast_adoption` restores that for sides that the primary holds. **Refused** for the others: as strict, it would also fail for an unstored side whose own author, keeper or pin has emptied the name. The tally of revisions had come to count any held entry, and is restored |
+| The simulator's `LateBytes` | It no longer excuses a third site. It takes what the author had at a name from the author's tree, and the held entries must equal the reference's. Its tally has another name | By a tester: stricter for entries. But it no longer ran during an adoption. That was refused, and `names_outlast_adoption` restores it. The tally of revisions had come to count any held entry, and is restored |
 | The simulator's check of the indexes, and `is_only_history` | A pinned version counts as wanted, and `After` as no change | As strict, by a tester. A pin counts only while entries are held, and a settled site must hold none |
 | `renamed-copys-saves-show-under-originals-name` | It needed the rename and the later save to show before the original's bytes. It now demands that exactly the old file shows meanwhile, that `status` says why, and that both files are right afterwards | An allowed trade, by a tester: a wait, with the exact state demanded before and after |
 | `withheld-version-escapes` | Its moves now wait, so 0ec16ca0 plays its steps up to the withheld versions, and this release the rest. Steps and verdict are the same. `moved-file-waits-for-its-cleaned-version` plays two of its three ways at level 5 | As strict, by a tester. `resolve` on a withheld version is tried only below level 5 |
@@ -655,8 +655,8 @@ Each of these demanded that a change shows ahead of bytes which it [now waits fo
 | The reference's `dismissed_by` | The first of two deletes counts | As strict, by a tester: the tree must still equal the reference, and the checks for losses are unchanged |
 | The simulator's `resolve` | It makes its calls in `in_safe_order`, as a node does | As strict, by a tester |
 | The reference's `keep_directories` | A directory whose making in a unit is held does not outlast its removal | As strict, by the developer, who did not write it. The tree must still equal the reference, and only an empty directory that its author has removed is left out |
-| The reference's saves on forgotten versions | They descend from the file's first version, as `rules/src/forget.rs` says | Awaits a verdict |
-| The simulator's `names_outlast_adoption` | It has the old check's one excuse, for a third site's doing, and no other. It does not run below level 5 outside adoptions | Awaits a verdict |
+| The reference's saves on forgotten versions | They descend from the file's first version, as `rules/src/forget.rs` says | As strict, by a tester: it is the stated rule, and the tree must still equal the reference |
+| The simulator's `names_outlast_adoption` | It has the old check's one excuse, for a third site's doing, and no other. It does not run below level 5 outside adoptions | As strict, by a tester: for adoptions it is the old check again |
 
 ## Inode numbers at a rebuilt site
 
