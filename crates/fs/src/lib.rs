@@ -25,10 +25,9 @@ mod recent;
 mod samba;
 mod sqlite;
 
-pub use annex::{Errand, Steward};
+pub use annex::{Errand, Steward, UnreadFile};
 pub use attributes::opening_up::{AskNeighbours, ToSave};
 pub use attributes::{Metadata, STATE_XATTR, SetMetadata};
-pub use editors::deputies::{AskForReaders, WhoHasRead};
 pub use error::{Errno, Result};
 pub use file_system::{Caller, FileSystem};
 pub use fuse::locate::{Located, locate, mount_point_of, mount_points_in_fstab, overlaps, without_links};

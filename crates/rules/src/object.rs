@@ -16,6 +16,7 @@ use hawser_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::guarding::Guarding;
+use crate::unread::UnreadRecord;
 
 /// How many former places a branch remembers.
 const MAX_FORMER_PLACES: usize = 4;
@@ -85,6 +86,9 @@ pub struct Branch {
     /// See [`hawser_model::Action::RenamedFrom`].
     #[serde(with = "Added::<6412>")]
     pub renamed_from: Option<Box<Seen>>,
+    /// Of those of its versions that were replaced or deleted unread, oldest first.
+    #[serde(with = "Added::<6401>")]
+    pub unread: Vec<UnreadRecord>,
 }
 
 /// A version that was renamed to make way for its successor, and goes on as a file of its own.
@@ -414,6 +418,7 @@ impl Branch {
             restored_as: None,
             spellings: Vec::new(),
             renamed_from: None,
+            unread: Vec::new(),
         }
     }
 

@@ -18,6 +18,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::callers::inquiry::Inquiry;
 use crate::callers::process::Process;
+use crate::editors::Address;
 use crate::in_use::watch::document;
 use crate::open::closing::DESCRIPTORS_KNOWN_WITHIN;
 use crate::{Access, Caller, Errno, FileSystem, Result};
@@ -145,7 +146,7 @@ impl FileSystem {
         let open = in_use.elsewhere_of(document).next().map(|(_, notice)| notice);
         let notice =
             open.or_else(|| in_use.of_late_save(rows, file, document)).filter(|_| is_guarded(rows, file))?;
-        let name = self.address_in(rows, caller, &self.reached_by(rows, file)?.0);
+        let name = Address::new(rows, &self.reached_by(rows, file)?.0);
         let has_read = self.0.editors.lock().has_used(process, name);
         let has_open =
             !self.0.handles.those(|it| it.file.ino == file && it.process == Some(process)).is_empty();
