@@ -41,6 +41,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [One way back](rejoining.md)
 - [Changing the primary, and taking commits back](succession.md)
 - [One history for each site](foundings.md)
+- [Three rules for old disks](old-disks.md)
 - [When a site loses the only copy of a save](lost-saves.md)
 - [A version whose bytes nobody has is missing, and is never given up](missing-versions.md)
 - [Seeding a site](seeding.md)

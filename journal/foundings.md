@@ -65,5 +65,5 @@ listens for neighbours at its next start before it founds the site again.
 - A file that is damaged on a twin's disks is not delivered, and is given up.
 - Three kinds of save at a twin must be rescued by hand, as its alarm says: those that the fleet had already given up, those whose entries a primary's twin has dropped by running
   alone for longer than the retention, and all if it can dial nobody.
-- A node that gives way loses what only its abandoned history had. Copy its disk first if that matters.
+- A node that gives way lost what only its abandoned history had. It now [delivers first](old-disks.md).
 - Marks tell histories apart. Nodes that executed the same entries differently [raise an alarm](bugs/nodes-that-differ-raise-no-alarm.md), and must be reset by hand.

@@ -147,6 +147,8 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
     });
     starting.get_or_init(|| node.clone());
     tasks.spawn(node.clone().learn_names());
+    let wan = node.wan.clone();
+    tasks.spawn(async move { wan.deliver_when_contradicted().await });
     let doorman = node.clone();
     net.serve_joins(move |request| {
         let node = doorman.clone();

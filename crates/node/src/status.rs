@@ -183,6 +183,13 @@ impl Node {
 
     /// Why the mount is not usable yet.
     pub(crate) fn why_starting(&self) -> String {
+        if let Some(why) = self.wan.why_undelivered() {
+            return format!(
+                "the site has gone on from a backup, without changes that this node has. It catches up once it has \
+                 delivered those, and has yet to ({why})\nhint: do not erase it. If this lasts, `hawser recover` here \
+                 makes the site carry on from this node, and `hawser reset` sets its data aside"
+            );
+        }
         let nodes = self.site.nodes();
         if nodes.iter().any(|node| node.role == Role::Leader) || nodes.len() < 2 {
             return "the node is still starting, or catching up with its site".to_owned();

@@ -42,7 +42,7 @@ pub enum Stopped {
     /// It had served, when it found that the site has gone on with another history.
     #[error(
         "the site's other nodes have gone on from a backup, without entries that this node has applied; \
-         if it is started again, it drops what it has and catches up from them"
+         if it is started again, it delivers what only it has, and catches up from them"
     )]
     Forked,
 }

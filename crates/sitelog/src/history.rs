@@ -52,7 +52,7 @@ impl History {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Verdict {
     CarryOn,
-    /// The site has gone on with another history, so this node must drop its own.
+    /// The site has gone on with another history, so this node must drop its own, once it has delivered that.
     GiveWay,
     /// It has been confirming commands by itself, beside a site that has other voters.
     RanApart,

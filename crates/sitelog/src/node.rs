@@ -41,8 +41,10 @@ pub(crate) struct Node {
     pub standing: Mutex<Standing>,
     /// Whether its disk has the mark of [`crate::trust`].
     pub is_marked: AtomicBool,
-    /// Tells the supervisor to drop this node's history.
+    /// Tells the supervisor that the site has gone on with another history.
     pub give_way: tokio::sync::Notify,
+    /// See [`SiteLog::contradicted`](crate::SiteLog::contradicted).
+    pub is_contradicted: watch::Sender<bool>,
     /// See [`SiteLog::outdated_by`](crate::SiteLog::outdated_by).
     pub outdated_by: watch::Sender<Option<Vec<String>>>,
     /// `None` until the node is admitted, and while its state machine is failing.

@@ -195,12 +195,17 @@ impl Node {
         let entry = membership_entry(leader, index, membership.map_err(io::Error::other)?);
         let vote = Vote::new(leader.term, self.id());
         self.store.write(vec![Record::Vote(vote), Record::Append(entry), Record::Incomplete(false)]).await?;
-        loop {
-            let next = self.machine.progress.borrow().applied.next_index();
-            let Some(entry) = self.store.log().entries.get(&next).cloned() else { break };
-            self.machine.apply_entries(vec![entry]).await?;
-        }
+        self.apply_whole_log().await?;
         *self.standing.lock() = Standing::Trusted;
         Ok(())
+    }
+
+    /// With Raft stopped: applies the rest of the log, committed or not.
+    pub async fn apply_whole_log(&self) -> io::Result<()> {
+        loop {
+            let next = self.machine.progress.borrow().applied.next_index();
+            let Some(entry) = self.store.log().entries.get(&next).cloned() else { return Ok(()) };
+            self.machine.apply_entries(vec![entry]).await?;
+        }
     }
 }

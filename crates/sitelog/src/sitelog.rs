@@ -247,6 +247,7 @@ impl SiteLog {
             standing: Mutex::new(Standing::Asking),
             is_marked: is_marked.into(),
             give_way: tokio::sync::Notify::new(),
+            is_contradicted: watch::Sender::default(),
             outdated_by,
             raft: Mutex::default(),
             leader: watch::Sender::default(),
@@ -455,6 +456,25 @@ impl SiteLog {
     /// Waits until there are such nodes.
     pub async fn outdated(&self) {
         drop(self.node().outdated_by.subscribe().wait_for(Option::is_some).await);
+    }
+
+    /// True while this node keeps a history that its site has gone on without. It may have the only copy of some commands.
+    ///
+    /// It has applied all of its log, takes no part in the site, and drops nothing until [`Self::drop_history`].
+    /// A recovery that carries on from this node ends that too.
+    pub fn contradicted(&self) -> watch::Receiver<bool> {
+        self.node().is_contradicted.subscribe()
+    }
+
+    /// Lets a node that is [contradicted](Self::contradicted) drop all that it has applied, and catch up from the others.
+    pub fn drop_history(&self) {
+        self.node().is_contradicted.send_replace(false);
+    }
+
+    /// The addresses of the running nodes that have applied another history than this one.
+    pub fn rivals(&self) -> Vec<String> {
+        let (contacts, rivals) = (self.node().contacts(), self.node().link.peers.lock().rivals());
+        contacts.into_iter().filter(|(id, _)| rivals.contains_key(id)).map(|(_, it)| it.address).collect()
     }
 
     /// The site's nodes and their roles.

@@ -75,7 +75,7 @@ pub(crate) async fn run(
             }
             tokio::select! {
                 Some(order) = orders.recv() => Ok(Some(order)),
-                () = node.give_way.notified() => node.drop_history().await.map(|()| None),
+                () = node.give_way.notified() => node.stand_aside(&mut orders).await,
                 ended = node.take_part(&mut proposed) => ended.map(|()| None),
             }
         };
@@ -99,11 +99,28 @@ pub(crate) async fn run(
 }
 
 impl Node {
+    /// Keeps a history that the site has gone on without, until the owner has got its commands out or a recovery chooses it.
+    async fn stand_aside(&self, orders: &mut mpsc::Receiver<Order>) -> io::Result<Option<Order>> {
+        *self.standing.lock() = Standing::Asking;
+        self.stop_raft().await;
+        // Nobody is left to say which of the last entries a majority had acknowledged.
+        self.apply_whole_log().await?;
+        self.is_contradicted.send_replace(true);
+        let mut is_contradicted = self.is_contradicted.subscribe();
+        let order = tokio::select! {
+            Some(order) = orders.recv() => Some(order),
+            _ = is_contradicted.wait_for(|it| !it) => None,
+        };
+        self.is_contradicted.send_replace(false);
+        if order.is_none() {
+            self.drop_history().await?;
+        }
+        Ok(order)
+    }
+
     /// Makes this a node with an empty disk, but for its vote. After a crash half-way it is still a rival.
     async fn drop_history(&self) -> io::Result<()> {
         tracing::warn!("this node drops what it has applied, and will catch up from the others");
-        *self.standing.lock() = Standing::Asking;
-        self.stop_raft().await;
         self.store.write(vec![Record::Incomplete(true), Record::Reset(None)]).await?;
         self.machine.clear().await?;
         self.machine.open().await?;

@@ -501,6 +501,24 @@ fn a_disk_from_an_abandoned_history_gives_way_to_the_majority() {
     }
 }
 
+#[test]
+fn a_disk_from_an_abandoned_history_drops_nothing_until_its_owner_says_so() {
+    let mut site = Site::of(3);
+    let tuesday = restored_with_a_later_backup(&mut site);
+    site.kill(3);
+    site.restore(3, &tuesday);
+    let own = site.disks[&3].lock().committed.rows.clone();
+    site.open(3).unwrap();
+    until("it is contradicted", || *site.log(3).contradicted().borrow());
+    let write = site.write(3).stays_waiting();
+    site.write(1).wait();
+    assert_eq!(site.log(3).rivals(), ["host-1", "host-2"]);
+    assert!(site.disks[&3].lock().committed.rows.starts_with(&own));
+    site.log(3).drop_history();
+    write.wait();
+    site.check();
+}
+
 /// Nodes 1 and 2 are stopped, and have disks from before node 3 joined. That alone has the latest commands.
 fn grown_and_partly_restored() -> Site {
     let mut site = Site::of(2);

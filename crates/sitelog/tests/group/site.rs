@@ -171,6 +171,12 @@ impl Site {
     pub fn start(&mut self, id: u64) {
         self.open(id).unwrap();
         self.on(id, |client| async move { client.log.promote().await });
+        // These machines have nothing to deliver.
+        self.on(id, |client| async move {
+            while client.log.contradicted().wait_for(|it| *it).await.is_ok() {
+                client.log.drop_history();
+            }
+        });
     }
 
     /// Ends the node at once, and drops what its machine had not synced.

@@ -14,8 +14,9 @@ use std::time::{Duration, Instant};
 use hawser_content::{Blob, BlobId};
 use hawser_model::{Action, Content, Op, Seen, SiteId, codec};
 use hawser_net::Delivery;
-use hawser_replica::{Batch, Command, Keys, Leftovers, Vector};
+use hawser_replica::{Batch, Command, Keys, Leftovers, Log, Vector};
 use hawser_site::{Site, View};
+use hawser_tree::storage::Rows;
 use hawser_tree::{DraftId, DraftInDoubt, Forgotten, Want};
 use hawser_trust::Peer;
 use serde::de::DeserializeOwned;
@@ -75,6 +76,40 @@ enum Ask {
     Supplies(Vec<Content>),
 }
 
+/// The rows that a sender delivers from.
+pub(super) trait Source {
+    fn read<T>(&self, read: impl FnOnce(&dyn Rows) -> T) -> T;
+
+    async fn change(&mut self, command: Command) -> io::Result<()>;
+
+    /// The addresses of the nodes that are the site now, if they are known.
+    fn successors(&self) -> Vec<String>;
+}
+
+impl Source for &Site {
+    fn read<T>(&self, read: impl FnOnce(&dyn Rows) -> T) -> T {
+        block_in_place(|| read(&self.view()))
+    }
+
+    async fn change(&mut self, command: Command) -> io::Result<()> {
+        self.execute(command).await.map(drop).map_err(io::Error::other)
+    }
+
+    fn successors(&self) -> Vec<String> {
+        self.log().outdated_by().unwrap_or_default()
+    }
+}
+
+/// How long a sender waits, which depends on how its last attempts have gone.
+pub(super) struct Pace {
+    pause: Duration,
+    patience: Duration,
+}
+
+impl Pace {
+    pub const FIRST: Self = Self { pause: FIRST_RETRY, patience: FIRST_PATIENCE };
+}
+
 async fn send(to: &mut Delivery, message: &impl Serialize) -> io::Result<()> {
     to.send(&codec::encode(message)).await
 }
@@ -96,21 +131,28 @@ fn check(site: &Site, peer: Peer) -> io::Result<()> {
 impl Wan {
     /// Delivers all that this site holds, and again when a draft is sealed. Never returns.
     pub(crate) async fn deliver(&self) {
-        let (site, mut pause, mut patience) = (&self.0.site, FIRST_RETRY, FIRST_PATIENCE);
+        let (mut site, mut pace) = (&self.0.site, Pace::FIRST);
         mark::await_sealed(site, |draft| draft.timed).await;
         loop {
-            let attempt = self.deliver_to_any(&mut patience).await;
-            match &attempt {
-                Ok((site, _)) => tracing::info!(site, "delivered what these superseded nodes had saved"),
-                Err(why) => tracing::warn!("cannot deliver this site's unsent saves yet: {why}"),
+            let attempt = self.deliver_to_any(&mut site, &mut pace).await;
+            if let Ok((site, _)) = &attempt {
+                tracing::info!(site, "delivered what these superseded nodes had saved");
             }
-            pause = if attempt.is_ok() { FIRST_RETRY } else { LAST_RETRY.min(pause * 2) };
-            *self.0.delivery.lock() = attempt;
-            tokio::time::sleep(pause).await;
+            self.rest_after(attempt, &mut pace).await;
             while self.0.delivery.lock().as_ref().is_ok_and(|(_, sent)| sent.are_sent(&site.view().log())) {
                 tokio::time::sleep(LOOK_EVERY).await;
             }
         }
+    }
+
+    /// Records how an attempt has ended, and waits until the next is due.
+    pub(super) async fn rest_after(&self, attempt: Attempt, pace: &mut Pace) {
+        if let Err(why) = &attempt {
+            tracing::warn!("cannot deliver this site's unsent saves yet: {why}");
+        }
+        pace.pause = if attempt.is_ok() { FIRST_RETRY } else { LAST_RETRY.min(pace.pause * 2) };
+        *self.0.delivery.lock() = attempt;
+        tokio::time::sleep(pace.pause).await;
     }
 
     /// Goes by what this node shows now.
@@ -128,20 +170,20 @@ impl Wan {
     }
 
     /// Tries the site's own later nodes, then the primary, and then the rest. Says what stopped the first that answered.
-    async fn deliver_to_any(&self, patience: &mut Duration) -> Attempt {
+    pub(super) async fn deliver_to_any(&self, source: &mut impl Source, pace: &mut Pace) -> Attempt {
         let (site, config) = (&self.0.site, &self.0.config);
         let mut routes = gateway::routes(site, &config.first_contact(), &config.other_sites);
         routes.sort_by_key(|route| !route.vital);
-        let neighbours = (self.0.net.site(), site.log().outdated_by().unwrap_or_default());
+        let neighbours = (self.0.net.site(), source.successors());
         let sites = [neighbours].into_iter().chain(routes.into_iter().map(|it| (it.site, it.addresses)));
         let (mut failure, mut met_silence) = (None, false);
         for (id, addresses) in sites {
             for address in addresses {
-                let Ok((peer, receiver)) = self.0.net.deliver_to(id, &address, *patience).await else {
+                let Ok((peer, receiver)) = self.0.net.deliver_to(id, &address, pace.patience).await else {
                     continue;
                 };
                 let name = gateway::name(site, id);
-                match self.answer_receiver(peer, receiver).await {
+                match self.answer_receiver(source, peer, receiver).await {
                     Ok(leftovers) => return Ok((name, leftovers)),
                     Err(error) => {
                         met_silence |= error.kind() == io::ErrorKind::TimedOut;
@@ -151,12 +193,12 @@ impl Wan {
             }
         }
         if met_silence {
-            *patience = LAST_PATIENCE.min(*patience * 2);
+            pace.patience = LAST_PATIENCE.min(pace.patience * 2);
         }
         Err(failure.unwrap_or_else(|| "no node of the fleet answers".to_owned()))
     }
 
-    async fn answer_receiver(&self, peer: Peer, mut receiver: Delivery) -> io::Result<Leftovers> {
+    async fn answer_receiver(&self, source: &mut impl Source, peer: Peer, mut receiver: Delivery) -> io::Result<Leftovers> {
         let (site, config) = (&self.0.site, &self.0.config);
         check(site, peer)?;
         let (key, authority) = (config.credentials.signing_key(), config.authority(&site.view().tree()));
@@ -171,22 +213,22 @@ impl Wan {
                     question = receiver.recv().await?;
                     continue;
                 }
-                Ask::Doubts => codec::encode(&block_in_place(|| site.view().tree().doubts())),
+                Ask::Doubts => codec::encode(&source.read(|rows| hawser_tree::View::new(rows).doubts())),
                 Ask::Seal(drafts) => {
                     for draft in drafts {
-                        site.execute(Command::SealDraft(draft)).await.map_err(io::Error::other)?;
+                        source.change(Command::SealDraft(draft)).await?;
                     }
                     codec::encode(&())
                 }
                 Ask::Entries => {
-                    let batch = block_in_place(|| leftovers.next_batch(&site.view().log(), keys));
+                    let batch = source.read(|rows| leftovers.next_batch(&Log::new(rows), keys));
                     codec::encode(&batch.map_err(io::Error::other)?)
                 }
                 Ask::Holds(_) => return Err(io::Error::other("it runs an earlier release")),
                 Ask::Supplies(contents) => codec::encode(&inherit::held(site, contents).await?),
                 Ask::Blobs(_, ids) => codec::encode(&inherit::sound_blobs(site, ids).await?),
                 Ask::SaveForgotten(versions) => {
-                    site.execute(Command::SaveForgotten(versions)).await.map_err(io::Error::other)?;
+                    source.change(Command::SaveForgotten(versions)).await?;
                     codec::encode(&())
                 }
                 Ask::End(outcome) => return outcome.map(|()| leftovers).map_err(io::Error::other),

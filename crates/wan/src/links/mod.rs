@@ -1,5 +1,6 @@
 //! Which node speaks for a site, and the links that it holds to the others.
 
+mod contradicted;
 pub(crate) mod delivery;
 pub(crate) mod founding;
 pub(crate) mod gateway;

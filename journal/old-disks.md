@@ -1,0 +1,1 @@
+# Three rules for old disks
