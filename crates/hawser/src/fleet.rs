@@ -165,7 +165,10 @@ fn rescue(data: &Path, path: &Path) -> Result<()> {
     let mut client = Client::ask(data, &Request::Rescue)?;
     let file = File::options().write(true).create_new(true).mode(0o600).open(path);
     let mut file = file.map_err(|error| anyhow::anyhow!("cannot make {}: {error}", path.display()))?;
-    let spell = |path: &[Name]| Vec::from_iter(path.iter().map(ToString::to_string)).join("/");
+    let spell = |path: &[Name]| match path {
+        [] => ".".to_owned(),
+        path => Vec::from_iter(path.iter().map(ToString::to_string)).join("/"),
+    };
     let mut left_out = 0;
     let mut write = || loop {
         match client.next(None)? {

@@ -1,16 +1,18 @@
 //! What would be lost with this site's disks.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use hawser_model::{Csn, Name, SiteId};
-use hawser_replica::Impasse;
+use hawser_model::{Action, Csn, Name, Op, Place, SiteId};
+use hawser_replica::{Command, Impasse, Log, execute};
+use hawser_tree::storage::Changed;
 use hawser_tree::{Ino, View};
 use hawser_wan::{Contact, PeerProgress};
 use tokio::task::block_in_place;
 use tokio::time::timeout;
 
 use crate::serve::Node;
+use crate::status::spell;
 
 /// A link that has died looks well for some time. So a site counts only if it answers, and is given this long.
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
@@ -24,13 +26,59 @@ pub(crate) enum Purpose {
     Rescue,
 }
 
+/// All that may be only here. Where the site cannot know, that is too much.
+pub(crate) struct Unsent {
+    /// They hold in `rows`. In later ones they may be other files' names.
+    pub paths: Vec<Vec<Name>>,
+    pub rows: hawser_site::View,
+    /// The last commit that is known to be elsewhere too.
+    safe: Csn,
+}
+
+/// A change that an import of new files does not repeat, so that somebody must do so by hand.
+pub(crate) struct Rearrangement {
+    pub path: Vec<Name>,
+    /// For people.
+    pub what: String,
+    /// Where the thing is shown now, if it is a directory.
+    pub directory: Option<Vec<Name>>,
+}
+
+impl Unsent {
+    /// The deletes, the moves, and the changes to a directory's attributes, in the order in which they were made.
+    pub fn rearrangements(&self) -> Vec<Rearrangement> {
+        // The last of them may still be drafts.
+        let sealing = execute(&self.rows, SystemTime::now().into(), &Command::Seal);
+        let sealed = Changed::resume(&self.rows, sealing.changes);
+        let (view, mut found) = (View::new(&sealed), Vec::new());
+        for entry in Log::new(&sealed).unsent_entries(self.safe) {
+            found.extend(entry.ops.iter().filter_map(|op| Some((entry.lamport, self.describe(&view, op)?))));
+        }
+        found.sort_by_key(|(lamport, _)| *lamport);
+        found.into_iter().map(|(_, it)| it).collect()
+    }
+
+    fn describe(&self, sealed: &View, Op { seen, action }: &Op) -> Option<Rearrangement> {
+        let path_to = |place: &Place| [sealed.logged_path(place.parent), vec![place.name.clone()]].concat();
+        let is_directory = || sealed.object(seen.object).is_some_and(|object| object.is_directory());
+        let moved = |from, to| (path_to(from), format!("it was moved to {}", spell(&path_to(to))));
+        let (path, what) = match action {
+            Action::Delete { from } => (path_to(from), "it was deleted".to_owned()),
+            Action::Move { from, to, pin: false, .. } => moved(from, to),
+            Action::Respell { from, to } => moved(from, &Place { name: to.clone(), ..*from }),
+            Action::SetAttrs(_) | Action::SetAccess(_) | Action::ReplaceAttrs(_) if is_directory() => {
+                (sealed.logged_path(seen.object), "its rights or attributes were changed".to_owned())
+            }
+            _ => return None,
+        };
+        let shown = self.rows.tree();
+        let directory = is_directory().then(|| shown.inodes_of(seen.object).into_iter().find_map(|it| shown.path(it)));
+        Some(Rearrangement { path, what, directory: directory.flatten() })
+    }
+}
+
 impl Node {
-    /// The paths of all that may be only here. Where the site cannot know, it lists too much.
-    /// They hold in the rows that come with them. In later ones they may be other files' names.
-    pub(crate) async fn unsent(
-        &self,
-        purpose: Purpose,
-    ) -> Result<(Vec<Vec<Name>>, hawser_site::View), String> {
+    pub(crate) async fn unsent(&self, purpose: Purpose) -> Result<Unsent, String> {
         let mut rows = self.fresh().await?;
         while rows.log().is_adopting() {
             tokio::time::sleep(Duration::from_millis(100)).await;
@@ -51,7 +99,7 @@ impl Node {
             }
         };
         let is_vouched_for = timeout(ANSWER_LIMIT, ask).await.unwrap_or(false);
-        let paths = block_in_place(|| {
+        let (paths, safe) = block_in_place(|| {
             let (log, view) = (rows.log(), rows.tree());
             let others = view.members().into_iter().filter(|member| member.id != view.site());
             let is_out_of_touch = self.site.is_retired() || !is_vouched_for;
@@ -69,9 +117,9 @@ impl Node {
             } else {
                 log.csn()
             };
-            with_whole_databases(&view, log.unsent(safe))
+            (with_whole_databases(&view, log.unsent(safe)), safe)
         });
-        Ok((paths, rows))
+        Ok(Unsent { paths, rows, safe })
     }
 }
 

@@ -1,7 +1,7 @@
 //! A guess at whether a version that has been saved over or deleted was somebody's work. It only ever decides on an alarm.
 
-use hawser_model::{Name, ObjectId, Seen};
-use hawser_tree::{MAX_DEPTH, Stamp, View, is_fleeting};
+use hawser_model::{Name, Seen};
+use hawser_tree::{Stamp, View, is_fleeting};
 
 /// What builds and programs make for themselves.
 const SCRATCH_DIRECTORIES: &str = ".cache .git .svn .venv __pycache__ cmakefiles node_modules";
@@ -32,7 +32,7 @@ pub(crate) fn work(view: &View, ended: Seen, by: Stamp) -> Option<Work> {
     let has_extension =
         |list| names().flat_map(|it| it.as_bytes().split(|b| *b == b'.').skip(1)).any(|it| is_in(list, it));
 
-    let dir = path_of(view, old.parent);
+    let dir = view.logged_path(old.parent);
     let is_under = |list| dir.iter().any(|name| is_in(list, name.as_bytes()));
     let is_settled = saved.uid != by.uid
         || by.seconds.saturating_sub(saved.seconds.min(old.version.mtime.parts().0)) > SETTLED_AFTER_S;
@@ -50,16 +50,6 @@ pub(crate) fn work(view: &View, ended: Seen, by: Stamp) -> Option<Work> {
     let is_incoming = branch.removal().is_none()
         && view.shown_after(ended).and_then(|ino| view.stat(ino).ok()).is_some_and(|it| it.seen == ended);
     is_work.then_some(Work { saved, dir, is_back: !is_logged_as_gone || is_back && !is_incoming })
-}
-
-/// Of a directory, which may have been deleted.
-fn path_of(view: &View, dir: ObjectId) -> Vec<Name> {
-    let place_of =
-        |dir: ObjectId| Some(view.object(dir).filter(|_| dir != ObjectId::ROOT)?.trunk().place.clone());
-    let places = std::iter::successors(place_of(dir), |place| place_of(place.parent)).take(MAX_DEPTH);
-    let mut path = Vec::from_iter(places.map(|place| place.name));
-    path.reverse();
-    path
 }
 
 fn is_in(list: &str, word: &[u8]) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Action, Csn, Name, ObjectId, Seen};
+use hawser_model::{Action, Csn, Entry, EntryId, Name, ObjectId, Seen};
 use hawser_tree::storage::{Key, Table};
 use hawser_tree::{Ascent, CallError, Ino, Item};
 
@@ -64,11 +64,7 @@ impl Log<'_> {
     /// The paths of what has a change that is not safe at the primary, or that was committed after `safe`.
     /// A directory is among them only if it is empty. The list is in order.
     pub fn unsent(&self, safe: Csn) -> Vec<Vec<Name>> {
-        let after = safe.max(self.floor()).next();
-        let commits = Commits::scan(self.rows, after).flat_map(|(before, segment)| {
-            Vec::from_iter(segment.entries().skip(after.0.saturating_sub(before.0 + 1) as usize))
-        });
-        let ops = commits.filter_map(|id| self.entry(id)).flat_map(|entry| entry.ops);
+        let ops = self.commits_after(safe).filter_map(|id| self.entry(id)).flat_map(|entry| entry.ops);
         let doubted = ops.filter(|op| op.action != Action::Forget).map(|op| op.seen.object);
         let inodes = |objects: BTreeSet<ObjectId>| objects.into_iter().flat_map(|id| self.view.inodes_of(id));
         let tentative =
@@ -77,6 +73,21 @@ impl Log<'_> {
         let paths =
             tentative.chain(inodes(doubted.collect())).filter(is_leaf).filter_map(|ino| self.view.path(ino));
         BTreeSet::from_iter(paths.filter(|path| !path.is_empty())).into_iter().collect()
+    }
+
+    /// The entries that are tentative, or were committed after `safe`. Each origin's are in order.
+    pub fn unsent_entries(&self, safe: Csn) -> impl Iterator<Item = Entry> {
+        let tentative = self
+            .origins()
+            .flat_map(|(origin, row)| (row.committed + 1..=row.held).map(move |seq| EntryId { origin, seq }));
+        self.commits_after(safe).chain(tentative).filter_map(|id| self.entry(id))
+    }
+
+    fn commits_after(&self, safe: Csn) -> impl Iterator<Item = EntryId> {
+        let after = safe.max(self.floor()).next();
+        Commits::scan(self.rows, after).flat_map(move |(before, segment)| {
+            Vec::from_iter(segment.entries().skip(after.0.saturating_sub(before.0 + 1) as usize))
+        })
     }
 
     /// An object has a tentative change, which is one to `ino` unless that is an older version or another fork.

@@ -127,7 +127,7 @@ pub(super) async fn answer(
             taken.map(|()| Response::Done).map_err(text)
         }
         Request::TrustDisks(change) => serving()?.trust_disks(change).await,
-        Request::Unsent => serving()?.unsent(Purpose::Listing).await.map(|(paths, _)| Response::Paths(paths)),
+        Request::Unsent => serving()?.unsent(Purpose::Listing).await.map(|it| Response::Paths(it.paths)),
         Request::Poison { clear } => serving()?.poison(clear).await.map(Response::Poison),
         Request::PlanRecovery => opened()?.plan_recovery().await.map(Response::Plan),
         Request::Recover(plan) => {

@@ -2,6 +2,7 @@
 //!
 //! It has each directory on the way to a file, with its permissions, so what was private stays so when it is imported.
 //! A file that is being rewritten is in it as it would be after a crash at that moment.
+//! Deletes and moves, which no archive can hold, are named instead.
 
 use std::collections::HashSet;
 use std::io;
@@ -36,9 +37,11 @@ async fn send_archive(
         return Err(ADMINISTRATORS_ONLY.to_owned());
     }
     let (node, mut sent) = (serving(node)?, HashSet::new());
-    let (unsent, rows) = node.unsent(Purpose::Rescue).await?;
-    let mut archive = Archive { stream, site: &node.site, rows: &rows, damaged: Vec::new() };
-    let with_ancestors = unsent.iter().flat_map(|path| (1..=path.len()).map(|length| &path[..length]));
+    let unsent = node.unsent(Purpose::Rescue).await?;
+    let (rows, rearrangements) = (&unsent.rows, block_in_place(|| unsent.rearrangements()));
+    let mut archive = Archive { stream, site: &node.site, rows, damaged: Vec::new() };
+    let paths = unsent.paths.iter().chain(rearrangements.iter().flat_map(|it| &it.directory));
+    let with_ancestors = paths.flat_map(|path| (1..=path.len()).map(|length| &path[..length]));
     for path in with_ancestors.filter(|path| sent.insert(*path)).collect::<Vec<_>>() {
         let item = block_in_place(|| Ok(rows.tree().stat(caller.resolve(&rows.tree(), path)?)?));
         let item: Item = item.map_err(|_: crate::access::PathError| {
@@ -55,6 +58,9 @@ async fn send_archive(
             archive.remark(&path, "a program has not finished this", false).await?;
             archive.add(&path, copy).await?;
         }
+    }
+    for change in &rearrangements {
+        archive.remark(&change.path, &format!("{}, which an import will not repeat", change.what), false).await?;
     }
     archive.write(vec![0; 2 * TAR_BLOCK_BYTES]).await.map(|()| archive.damaged)
 }

@@ -186,6 +186,16 @@ impl<'a> View<'a> {
         Some(At { name: thing.original_name().cloned().unwrap_or(at.name), ..at })
     }
 
+    /// The names that lead to a directory by the log alone. It need not be shown, and may have been deleted.
+    pub fn logged_path(&self, dir: ObjectId) -> Vec<Name> {
+        let place_of =
+            |dir: ObjectId| Some(self.object(dir).filter(|_| dir != ObjectId::ROOT)?.trunk().place.clone());
+        let places = std::iter::successors(place_of(dir), |place| place_of(place.parent));
+        let mut path = Vec::from_iter(places.take(crate::MAX_DEPTH + 1).map(|place| place.name));
+        path.reverse();
+        path
+    }
+
     /// The names that lead from the root to something.
     pub fn path(&self, ino: Ino) -> Option<Vec<Name>> {
         let (mut face, mut below) = (self.face(self.owner_of(ino)?, ino), Vec::new());

@@ -98,22 +98,7 @@ impl Terms {
     fn is_under(&self, folder: ObjectId, top: &[Name]) -> bool {
         let Some((rows, names)) = &self.tree else { return false };
         let mut paths = self.paths.borrow_mut();
-        let path = paths.entry(folder).or_insert_with(|| path_of(&rows.tree(), folder));
+        let path = paths.entry(folder).or_insert_with(|| rows.tree().logged_path(folder));
         path.len() >= top.len() && path.iter().zip(top).all(|(a, b)| names.same(a, b))
     }
-}
-
-/// By the log alone, since a folder need not be shown before a file in it has arrived.
-pub(super) fn path_of(view: &hawser_tree::View, mut folder: ObjectId) -> Vec<Name> {
-    let mut path = Vec::new();
-    while folder != ObjectId::ROOT
-        && path.len() <= hawser_tree::MAX_DEPTH
-        && let Some(object) = view.object(folder)
-    {
-        let place = &object.trunk().place;
-        path.push(place.name.clone());
-        folder = place.parent;
-    }
-    path.reverse();
-    path
 }
