@@ -9,10 +9,10 @@
 
 use std::collections::HashSet;
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use hawser_content::{Blob, BlobId};
-use hawser_model::{Action, Content, Op, Seen, SiteId, codec};
+use hawser_model::{Action, Content, LinkRules, Op, Seen, SiteId, codec};
 use hawser_net::Delivery;
 use hawser_replica::{Batch, Command, Keys, Leftovers, Log, Vector};
 use hawser_site::{Site, View};
@@ -241,43 +241,42 @@ impl Wan {
     }
 }
 
-impl Leaver for Delivery {
-    const BYTES_AT_ONCE: u64 = 1 << 20;
-
-    async fn offer(&mut self, contents: Vec<Content>) -> io::Result<Vec<Content>> {
-        ask(self, Ask::Supplies(contents)).await
-    }
-
-    async fn blobs(&mut self, content: Content, ids: Vec<BlobId>) -> io::Result<Vec<Blob>> {
-        ask(self, Ask::Blobs(content, ids)).await
-    }
-}
-
-/// The sender, for all but its unsent saves. That may be a whole store, so it waits out a pause or goes to another site.
-struct UnlessPaused<'a> {
+/// The sender, as far as the pauses and caps that this site knows of let its content cross.
+struct Ruled<'a> {
     site: &'a Site,
     from: SiteId,
     sender: &'a mut Delivery,
 }
 
-impl Leaver for UnlessPaused<'_> {
-    const BYTES_AT_ONCE: u64 = Delivery::BYTES_AT_ONCE;
+impl Ruled<'_> {
+    /// Those of both ends. There are none inside a site.
+    fn rules(&self) -> Vec<LinkRules> {
+        let rows = self.site.view();
+        let (here, mut rules) = (rows.tree().site(), rows.tree().link_rules());
+        rules.retain(|end, _| here != self.from && [here, self.from].contains(end));
+        rules.into_values().collect()
+    }
+}
+
+impl Leaver for Ruled<'_> {
+    const BYTES_AT_ONCE: u64 = 1 << 20;
 
     async fn offer(&mut self, contents: Vec<Content>) -> io::Result<Vec<Content>> {
-        self.sender.offer(contents).await
+        ask(self.sender, Ask::Supplies(contents)).await
     }
 
     async fn blobs(&mut self, content: Content, ids: Vec<BlobId>) -> io::Result<Vec<Blob>> {
-        let is_paused = block_in_place(|| {
-            let rows = self.site.view();
-            let (here, rules) = (rows.tree().site(), rows.tree().link_rules());
-            here != self.from
-                && [here, self.from].iter().any(|end| rules.get(end).is_some_and(|it| it.paused))
-        });
-        if is_paused {
+        let rules = block_in_place(|| self.rules());
+        if rules.iter().any(|it| it.paused) {
             return Err(io::Error::other("a pause lets no content cross the link: see `hawser link`"));
         }
-        self.sender.blobs(content, ids).await
+        let began = tokio::time::Instant::now();
+        send(self.sender, &Ask::Blobs(content, ids)).await?;
+        let answer = self.sender.recv().await?;
+        if let Some(rate) = rules.iter().filter_map(|it| it.cap_at(SystemTime::now().into())).min() {
+            tokio::time::sleep_until(began + Duration::from_secs_f64(answer.len() as f64 / rate as f64)).await;
+        }
+        codec::decode(&answer).map_err(io::Error::other)
     }
 }
 
@@ -320,12 +319,13 @@ async fn take_in(site: &Site, peer: Peer, sender: &mut Delivery) -> io::Result<(
         }
         let files = Vec::from_iter(ops.into_iter().filter_map(file_made));
         // A file that is damaged there will be missing, with a record.
-        let taken = inherit::take(site, sender, files.iter().map(|(_, content)| *content).collect()).await?;
+        let contents = files.iter().map(|(_, content)| *content).collect();
+        let taken = inherit::take(site, &mut Ruled { site, from: peer.site, sender }, contents).await?;
         let versions = Vec::from_iter(files.iter().filter(|it| taken.contains_key(&it.1)).map(|it| it.0));
         site.ingest(&[batch]).await.map_err(io::Error::other)?;
         site.land(&versions).await.map_err(io::Error::other)?;
     }
-    inherit::inherit(site, &mut UnlessPaused { site, from: peer.site, sender }, Scrutiny::Known).await
+    inherit::inherit(site, &mut Ruled { site, from: peer.site, sender }, Scrutiny::Known).await
 }
 
 /// Those of `author`'s drafts that this site cannot do without.
