@@ -16,9 +16,11 @@ use crate::replay::committed_state;
 
 type Words = Vec<(Seen, Place)>;
 
+const WORDS: &[u8] = b"was ashore";
+
 /// The row of `Table::Meta` that has an object's words.
 fn key(id: ObjectId) -> Key {
-    Key::new().bytes(b"was ashore").version(id.0)
+    Key::new().bytes(WORDS).version(id.0)
 }
 
 fn words(rows: &dyn Rows, id: ObjectId) -> Words {
@@ -33,7 +35,7 @@ pub(crate) fn is_ashore(view: &View, rows: &dyn Rows, seen: Seen, shown: &Place)
 /// Likewise, for a caller that has read the `committed` state, which has all the forks.
 fn is_ashore_by(committed: Option<&Object>, view: &View, rows: &dyn Rows, seen: Seen, shown: &Place) -> bool {
     is_proven(committed, view, seen, shown)
-        || words(rows, seen.object).contains(&(seen, shown.clone())) && may_keep_word(view, seen)
+        || words(rows, seen.object).contains(&(seen, shown.clone())) && may_keep_word(committed, view, seen)
 }
 
 /// Ends a command that has touched `objects`, and began with the rows `before`.
@@ -50,7 +52,7 @@ pub(crate) fn keep_word(tree: &mut Tree, before: &dyn Rows, objects: &[ObjectId]
                 was_shown.contains(face)
                     && is_ashore_by(was_committed.as_ref(), &earlier, before, *seen, place)
             };
-            may_keep_word(view, *seen)
+            may_keep_word(committed.as_ref(), view, *seen)
                 && !is_proven(committed.as_ref(), view, *seen, place)
                 && was_ashore()
                 && has_same_order(before, rows)
@@ -65,6 +67,12 @@ pub(crate) fn keep_word(tree: &mut Tree, before: &dyn Rows, objects: &[ObjectId]
     }
 }
 
+/// For the start of an adoption. No word outlasts that, whether or not it touches the object.
+pub(crate) fn forget_words(tree: &mut Tree) {
+    let keys = Vec::from_iter(tree.rows().scan(Table::Meta, WORDS, WORDS).map(|(key, _)| key));
+    keys.iter().for_each(|key| tree.txn().delete(Table::Meta, key));
+}
+
 /// An adoption may replace the very commits.
 fn has_same_order(before: &dyn Rows, after: &dyn Rows) -> bool {
     let (before, after) = (Log::new(before), Log::new(after));
@@ -72,8 +80,11 @@ fn has_same_order(before: &dyn Rows, after: &dyn Rows) -> bool {
 }
 
 /// If the primary lacks a version that is alive, this site may have the only copy, and must not say otherwise.
-fn may_keep_word(view: &View, seen: Seen) -> bool {
-    view.is_in_flux(seen.object) && view.is_stored(seen)
+/// A tentative word that it has the bytes does not count against that, since it may be a deposed primary's.
+fn may_keep_word(committed: Option<&Object>, view: &View, seen: Seen) -> bool {
+    view.is_in_flux(seen.object)
+        && view.is_stored(seen)
+        && committed.is_none_or(|object| view.is_stored_in(object, seen))
 }
 
 /// Whether the committed state says so, as it is now.

@@ -89,6 +89,7 @@ pub(super) fn begin(tree: &mut Tree, writer: &mut Writer, log: StagedLog, id: u6
     let adoption =
         Adoption { log, is_joined, taken_back: writer.head.taken_back, id, phase: Phase::TakingBack };
     tree.txn().put(Table::Meta, KEY, &adoption);
+    crate::ashore::forget_words(tree);
     writer.head.fence = writer.head.fence.max(writer.head.term);
 }
 

@@ -190,8 +190,11 @@ impl View<'_> {
 
     /// Whether the primary holds a version or one made from it, or it has been deleted or forgotten.
     pub fn is_stored(&self, seen: Seen) -> bool {
-        let record = self.decoded(seen.object);
-        let Some(object) = &record.object else { return true };
+        self.decoded(seen.object).object.as_ref().is_none_or(|object| self.is_stored_in(object, seen))
+    }
+
+    /// Likewise by some state of its `object`, such as the committed one.
+    pub fn is_stored_in(&self, object: &crate::Object, seen: Seen) -> bool {
         let Some(found) = self.find(object, seen) else { return true };
         let mut newest_stored = object.branches.iter().enumerate().filter_map(|(branch, line)| {
             if line.head.stored {
