@@ -72,7 +72,8 @@ impl Unsent {
             _ => return None,
         };
         let shown = self.rows.tree();
-        let directory = is_directory().then(|| shown.inodes_of(seen.object).into_iter().find_map(|it| shown.path(it)));
+        let directory =
+            is_directory().then(|| shown.inodes_of(seen.object).into_iter().find_map(|it| shown.path(it)));
         Some(Rearrangement { path, what, directory: directory.flatten() })
     }
 }

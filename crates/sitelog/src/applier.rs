@@ -289,6 +289,11 @@ impl Machine {
         .await
     }
 
+    /// Makes a commit of no entries. A machine may show its rows only from its first commit on.
+    pub async fn commit_nothing(&self) -> io::Result<()> {
+        self.with(|applier| applier.commit(&BTreeSet::from([POSITION]))).await
+    }
+
     /// A copy of what has been applied, for the leader to go ahead with.
     pub async fn fork(&self) -> io::Result<(State, Box<dyn Executor>)> {
         self.with(|applier| Ok((applier.state.clone(), applier.executor()))).await

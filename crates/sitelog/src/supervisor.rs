@@ -105,6 +105,8 @@ impl Node {
         self.stop_raft().await;
         // Nobody is left to say which of the last entries a majority had acknowledged.
         self.apply_whole_log().await?;
+        // If there was nothing left to apply, the owner would see no rows, and so nothing to deliver.
+        self.machine.commit_nothing().await?;
         self.is_contradicted.send_replace(true);
         let mut is_contradicted = self.is_contradicted.subscribe();
         let order = tokio::select! {

@@ -60,7 +60,9 @@ async fn send_archive(
         }
     }
     for change in &rearrangements {
-        archive.remark(&change.path, &format!("{}, which an import will not repeat", change.what), false).await?;
+        archive
+            .remark(&change.path, &format!("{}, which an import will not repeat", change.what), false)
+            .await?;
     }
     archive.write(vec![0; 2 * TAR_BLOCK_BYTES]).await.map(|()| archive.damaged)
 }

@@ -51,7 +51,8 @@ impl<'a> Abandoned<'a> {
 
     /// Whether the only drafts left are those that the receiver can do without.
     fn is_sealed(&self) -> bool {
-        let is_spare = |it: &DraftInfo| it.is_in_doubt && it.objects.iter().all(|id| !self.needed.contains(id));
+        let is_spare =
+            |it: &DraftInfo| it.is_in_doubt && it.objects.iter().all(|id| !self.needed.contains(id));
         self.drafts().iter().all(is_spare)
     }
 }
@@ -82,7 +83,9 @@ impl Wan {
         let log = self.0.site.log();
         let mut is_contradicted = log.contradicted();
         while is_contradicted.wait_for(|it| *it).await.is_ok() {
-            tracing::error!("ALARM: the site has gone on without changes that this node has; see `hawser status`");
+            tracing::error!(
+                "ALARM: the site has gone on without changes that this node has; see `hawser status`"
+            );
             tokio::select! {
                 () = self.deliver_abandoned() => log.drop_history(),
                 _ = is_contradicted.wait_for(|it| !it) => {}

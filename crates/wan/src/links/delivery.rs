@@ -198,7 +198,12 @@ impl Wan {
         Err(failure.unwrap_or_else(|| "no node of the fleet answers".to_owned()))
     }
 
-    async fn answer_receiver(&self, source: &mut impl Source, peer: Peer, mut receiver: Delivery) -> io::Result<Leftovers> {
+    async fn answer_receiver(
+        &self,
+        source: &mut impl Source,
+        peer: Peer,
+        mut receiver: Delivery,
+    ) -> io::Result<Leftovers> {
         let (site, config) = (&self.0.site, &self.0.config);
         check(site, peer)?;
         let (key, authority) = (config.credentials.signing_key(), config.authority(&site.view().tree()));
@@ -274,7 +279,8 @@ impl Leaver for Ruled<'_> {
         send(self.sender, &Ask::Blobs(content, ids)).await?;
         let answer = self.sender.recv().await?;
         if let Some(rate) = rules.iter().filter_map(|it| it.cap_at(SystemTime::now().into())).min() {
-            tokio::time::sleep_until(began + Duration::from_secs_f64(answer.len() as f64 / rate as f64)).await;
+            tokio::time::sleep_until(began + Duration::from_secs_f64(answer.len() as f64 / rate as f64))
+                .await;
         }
         codec::decode(&answer).map_err(io::Error::other)
     }

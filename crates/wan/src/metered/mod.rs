@@ -248,8 +248,7 @@ impl Meter {
             let remembered = hawser_tree::storage::Remembered::new(&rows);
             let (view, mut lines) = (hawser_tree::View::new(&remembered), HashMap::<_, u64>::new());
             for ((peer, folder, user), bytes) in fetched {
-                let names =
-                    Vec::from_iter(view.logged_path(folder).iter().take(2).map(ToString::to_string));
+                let names = Vec::from_iter(view.logged_path(folder).iter().take(2).map(ToString::to_string));
                 let folder = if names.is_empty() { ".".to_owned() } else { names.join("/") };
                 *lines.entry((peer, folder, user)).or_default() += bytes;
             }
