@@ -44,6 +44,8 @@ impl Level {
     pub const WORD_ON_FORKS: Self = Self(4);
     /// Adds the messages by which a site's nodes set room aside for each other's writes.
     pub const GRANTS: Self = Self(5);
+    /// Adds the messages by which a site stops the earlier of two starts of one node.
+    pub const FENCED_STARTS: Self = Self(5);
     /// Adds [`crate::Action::Replace`], [`crate::Action::PutBack`], [`crate::Action::Respell`] and [`crate::Action::RenamedFrom`].
     pub const WHOLE_RENAMES: Self = Self(5);
 }

@@ -23,6 +23,7 @@ use crate::setup::Addresses;
 const IDENTITY: &str = "identity";
 const CONTACTS: &str = "contacts";
 const DAMAGED: &str = "damaged";
+const LATER_START: &str = "later-start";
 const NAMES: &str = "names";
 const NEIGHBOURS: &str = "neighbours";
 /// It is kept with the packs, so that a directory whose volume is not mounted does not pass for a copy.
@@ -163,6 +164,15 @@ impl Home {
     /// For when they are known to be out of date. That takes no room on the disk.
     pub(crate) fn forget_surroundings(&self) {
         let _ = fs::remove_file(self.dir.join(NEIGHBOURS)).and_then(|()| self.handle.sync_all());
+    }
+
+    /// The address at which a copy of this directory last took its place. Damage to this is no error, since the site stops one of the two.
+    pub(crate) fn later_start(&self) -> Option<String> {
+        read(self.dir.join(LATER_START)).ok().flatten()
+    }
+
+    pub(crate) fn set_later_start(&self, address: &String) -> Result<(), Error> {
+        self.write(LATER_START, address)
     }
 
     /// What other nodes' names stood for. A name server can say it again, so damage to this is no error.

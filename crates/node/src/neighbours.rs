@@ -30,7 +30,7 @@ pub(crate) struct Surroundings {
     pub(crate) sites: BTreeMap<SiteId, Vec<String>>,
 }
 
-/// Fails if this node already runs where it last did, since its neighbours would take the two for one.
+/// Fails if this node already runs where it last did, or where a copy took its place. This start would stop that one.
 /// It must be called before the port is bound.
 pub(crate) async fn refuse_twin(
     home: &Home,
@@ -39,14 +39,17 @@ pub(crate) async fn refuse_twin(
 ) -> Result<(), Error> {
     let is_alone =
         home.surroundings().map_or(identity.neighbour_addresses.is_empty(), |known| known.nodes.is_empty());
-    let (address, names) = (&identity.addresses.advertise, hawser_net::Names::new(home.names()));
-    if is_alone || hawser_net::identify(keys, &names, address).await.ok() != Some(identity.node) {
-        return Ok(());
+    let names = hawser_net::Names::new(home.names());
+    let addresses = [identity.addresses.advertise.clone()].into_iter().chain(home.later_start());
+    for address in addresses.filter(|_| !is_alone) {
+        if hawser_net::identify(keys, &names, &address).await.ok() == Some(identity.node) {
+            return Err(Error::Refused(format!(
+                "this is a copy of the node that is running at {address}\nhint: to move that node, stop it first. To try out \
+                 a backup, use a machine that cannot reach the site"
+            )));
+        }
     }
-    Err(Error::Refused(format!(
-        "this is a copy of the node that is running at {address}\nhint: to move that node, stop it first. To try out \
-         a backup, use a machine that cannot reach the site"
-    )))
+    Ok(())
 }
 
 /// Some other nodes of this site, to ask for the rest. A node that has never run waits until one answers.

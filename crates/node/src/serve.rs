@@ -164,6 +164,9 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
     };
     tracing::info!("stopping");
     tasks.shutdown().await;
+    if let Some(Err(error)) = node.site.log().later_start_at().map(|address| home.set_later_start(&address)) {
+        tracing::warn!(%error, "cannot record where the copy of this node runs");
+    }
     if let Err(Error::Stopped(Stopped::Removed) | Error::Outdated) = outcome {
         // It has no place in the site that a reset could give back to it.
         home.forget_surroundings();

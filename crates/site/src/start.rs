@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hawser_model::{Founding, Genesis, Member, Tenure};
+use hawser_model::{Founding, Genesis, Level, Member, NodeId, Tenure};
 use hawser_net::{Net, NodeAddr, Service};
 use hawser_replica::Command;
 use hawser_sitelog::{self as sitelog, Transport};
@@ -244,5 +244,9 @@ impl Transport for Calls {
 
     fn strays(&self) -> Vec<sitelog::Member> {
         self.0.strays().into_iter().map(member).collect()
+    }
+
+    fn knows(&self, node: NodeId, level: Level) -> bool {
+        self.0.release_of(node).is_some_and(|release| release.highest >= level)
     }
 }

@@ -3,7 +3,7 @@
 //! **The machine never stands in the middle of an outcome.** If entries 11 and 12 are parts of the one that 13 ends, it counts as
 //! being at 10 until 13 has come. So no snapshot or purge divides them, and a restart reads all three again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::mem::take;
 use std::pin::Pin;
@@ -39,6 +39,8 @@ pub(crate) struct Progress {
     pub members: Arc<Members>,
     /// This node's own.
     pub sessions: Sessions,
+    /// For each node, the run that has started last. See [`crate::fence`].
+    pub latest_runs: Arc<BTreeMap<u64, u64>>,
     pub upgraded_at: Option<u64>,
     history: Arc<History>,
 }
@@ -163,6 +165,7 @@ impl Applier {
             behind: self.index() < self.reached,
             members: self.state.members.clone(),
             sessions: self.state.sessions.get(&self.me).cloned().unwrap_or_default(),
+            latest_runs: Arc::new(self.state.latest_runs()),
             upgraded_at: self.state.position.upgraded_at,
             history: self.state.history.clone(),
         });

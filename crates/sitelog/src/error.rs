@@ -45,6 +45,12 @@ pub enum Stopped {
          if it is started again, it delivers what only it has, and catches up from them"
     )]
     Forked,
+    /// Another process has started as this node since this one did.
+    #[error(
+        "a copy of this node's disk has been started, and has taken its place in the site; \
+         to go back to this one, stop the copy first"
+    )]
+    Fenced,
 }
 
 /// Why a command got no reply.

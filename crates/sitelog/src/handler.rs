@@ -112,6 +112,10 @@ impl Node {
         if progress.applied.is_some() && theirs > Some(ours) && !probe.knows_you {
             return None;
         }
+        if progress.fences(from, &probe) {
+            let listed = || Some(progress.members.roster.get_node(&from)?.addr.clone());
+            return Some(Response::Fenced(self.link.peers.lock().address(from).or_else(listed)));
+        }
         // A recovery removes all but the survivors, also those that it had never heard of.
         let was_left_out = theirs.is_some_and(|theirs| theirs < ours)
             && *self.ready.borrow()

@@ -17,6 +17,7 @@ mod barrier;
 mod clock;
 mod delay;
 mod error;
+mod fence;
 mod fitness;
 mod group;
 mod handler;

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hawser_model::{NodeId, codec};
+use hawser_model::{Level, NodeId, codec};
 use openraft::alias::SnapshotOf;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -44,6 +44,11 @@ pub trait Transport: Send + Sync + 'static {
     /// The nodes of the site that have lately tried to call another node at this one's address.
     fn strays(&self) -> Vec<Member> {
         Vec::new()
+    }
+
+    /// Whether a node is known to read the messages of a level.
+    fn knows(&self, _: NodeId, _: Level) -> bool {
+        true
     }
 }
 

@@ -45,6 +45,8 @@ pub(crate) struct Node {
     pub give_way: tokio::sync::Notify,
     /// See [`SiteLog::contradicted`](crate::SiteLog::contradicted).
     pub is_contradicted: watch::Sender<bool>,
+    /// See [`SiteLog::later_start_at`](crate::SiteLog::later_start_at).
+    pub later_start_at: Mutex<Option<String>>,
     /// See [`SiteLog::outdated_by`](crate::SiteLog::outdated_by).
     pub outdated_by: watch::Sender<Option<Vec<String>>>,
     /// `None` until the node is admitted, and while its state machine is failing.

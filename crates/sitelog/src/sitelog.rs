@@ -248,6 +248,7 @@ impl SiteLog {
             is_marked: is_marked.into(),
             give_way: tokio::sync::Notify::new(),
             is_contradicted: watch::Sender::default(),
+            later_start_at: Mutex::default(),
             outdated_by,
             raft: Mutex::default(),
             leader: watch::Sender::default(),
@@ -456,6 +457,11 @@ impl SiteLog {
     /// Waits until there are such nodes.
     pub async fn outdated(&self) {
         drop(self.node().outdated_by.subscribe().wait_for(Option::is_some).await);
+    }
+
+    /// After [`Stopped::Fenced`]: where the later start of this node is, if that is known.
+    pub fn later_start_at(&self) -> Option<String> {
+        self.node().later_start_at.lock().clone()
     }
 
     /// True while this node keeps a history that its site has gone on without. It may have the only copy of some commands.

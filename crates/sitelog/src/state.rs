@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::History;
 use crate::machine::{Era, Index, Notes};
-use crate::submit::LANES;
+use crate::submit::{Handling, LANES};
 use crate::types::{Entry, LeaderId, LogId, Membership, Roster, Tag, founding_of};
 
 /// The keys of three notes. Every other holds sessions, under its node's id.
@@ -126,6 +126,12 @@ impl State {
         self.sessions.get(&tag.node)?[tag.handling.lane()].as_deref()
     }
 
+    /// For each node, the run that has had the last turn in its ordinary lane.
+    pub fn latest_runs(&self) -> BTreeMap<u64, u64> {
+        let run = |sessions: &Sessions| Some(sessions[Handling::Ordinary.lane()].as_ref()?.run);
+        self.sessions.iter().filter_map(|(node, sessions)| Some((*node, run(sessions)?))).collect()
+    }
+
     pub fn turn_of(&self, tag: &Tag) -> Turn {
         match self.session(tag) {
             _ if self.members.roster.get_node(&tag.node).is_none() => Turn::NotYet,
@@ -183,7 +189,6 @@ pub(crate) fn notes_after_founding(Entry { log_id, payload }: Entry) -> Notes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Handling;
 
     #[test]
     fn a_batch_has_its_turn_once_and_after_the_one_before_it() {

@@ -64,7 +64,16 @@ pub(crate) struct Submission {
     pub done: oneshot::Sender<Applied>,
 }
 
-pub(crate) async fn run(node: Arc<Node>, [ordinary, background]: [mpsc::Receiver<Submission>; LANES]) {
+pub(crate) async fn run(node: Arc<Node>, queues: [mpsc::Receiver<Submission>; LANES]) {
+    tokio::select! {
+        // First, or a lane would take the later run for an earlier one, and number its batches again.
+        biased;
+        () = node.until_started_again() => node.yield_to_later_start(None),
+        () = run_lanes(&node, queues) => {}
+    }
+}
+
+async fn run_lanes(node: &Arc<Node>, [ordinary, background]: [mpsc::Receiver<Submission>; LANES]) {
     let mut lanes =
         [(Handling::Ordinary, ordinary), (Handling::Background, background)].map(|(handling, queue)| Lane {
             node: node.clone(),

@@ -93,17 +93,19 @@ pub(crate) async fn watch_peers(node: Arc<Node>) {
 
 async fn probe(node: Arc<Node>, to: Member) -> u64 {
     let asked = Instant::now();
-    let own = node.report();
+    let (own, progress) = (node.report(), node.machine.progress.borrow().clone());
     let request = Request::Probe(Probe {
         address: node.config.me.address.clone(),
         run: node.run,
-        point: own.point,
+        point: progress.point(),
         founding: own.last.and(own.promise()).map(founding_of),
         knows_you: own.roster.get_node(&to.id.0).is_some(),
+        is_latest_start: node.claims_latest_start(&progress, to.id),
     });
-    if let Some(Response::Report { report, ticket, contradicts, removed }) =
-        node.link.call(&to, &request, QUICK).await
-    {
+    let response = node.link.call(&to, &request, QUICK).await;
+    if let Some(Response::Fenced(address)) = response {
+        node.yield_to_later_start(address);
+    } else if let Some(Response::Report { report, ticket, contradicts, removed }) = response {
         let is_rival = contradicts || node.machine.progress.borrow().contradicts(report.point);
         let is_later = report.founding.number() > own.founding.number();
         let (was_rival, rivals) = {

@@ -1,7 +1,7 @@
 //! What the nodes of a site say to each other.
 
 use bytes::Bytes;
-use hawser_model::Founding;
+use hawser_model::{Added, Founding};
 use openraft::alias::SnapshotMetaOf;
 use openraft::raft::{AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse};
 use openraft::raft::{VoteRequest, VoteResponse};
@@ -62,6 +62,9 @@ pub(crate) struct Probe {
     pub founding: Option<Founding>,
     /// Whether the sender takes the receiver for a member.
     pub knows_you: bool,
+    /// At `point`, no run of the sender had started after this one. See [`crate::fence`].
+    #[serde(with = "Added::<4561>")]
+    pub is_latest_start: bool,
 }
 
 /// A snapshot travels as numbered chunks of one stream of bytes.
@@ -112,4 +115,6 @@ pub(crate) enum Response {
     NotRemoved(RemoveError),
     NotRecovered(RecoverError),
     Lent(Bytes),
+    /// To a probe: the sender has started again since, at this address.
+    Fenced(Option<String>),
 }

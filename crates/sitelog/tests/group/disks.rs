@@ -3,7 +3,7 @@
 use std::fs;
 
 use hawser_model::NodeId;
-use hawser_sitelog::{Handling, OpenError, Role};
+use hawser_sitelog::{Handling, OpenError, Role, Stopped};
 
 use crate::ledger::Disk;
 use crate::site::{Backup, Site, until};
@@ -497,6 +497,29 @@ fn a_disk_from_an_abandoned_history_gives_way_to_the_majority() {
         restarted.iter().for_each(|id| site.start(*id));
         site.write(3).wait();
         site.settle();
+        site.check();
+    }
+}
+
+#[test]
+fn a_node_stops_once_a_copy_of_its_disk_has_started() {
+    for place in [0, 1] {
+        let mut site = Site::of(3);
+        let id = site.settle()[place];
+        site.kill(id);
+        let backup = site.back_up(id);
+        site.start(id);
+        site.settle();
+        site.write(id).wait();
+        let pause = site.pause(id);
+        let (original, runtime) = site.start_copy(id, &backup);
+        site.settle();
+        site.write(id).wait();
+        drop(pause);
+        let stopped =
+            async { tokio::time::timeout(std::time::Duration::from_secs(90), original.stopped()).await };
+        assert_eq!(runtime.block_on(stopped), Ok(Stopped::Fenced));
+        site.write(id).wait();
         site.check();
     }
 }

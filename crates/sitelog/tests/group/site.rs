@@ -1,6 +1,6 @@
 //! A site under test. Each node has a runtime of one thread, so it can be killed or frozen whole.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
@@ -108,6 +108,8 @@ pub struct Site {
     pub network: Arc<Mutex<Network>>,
     pub disks: BTreeMap<u64, Arc<Mutex<Disk>>>,
     pub addresses: BTreeMap<u64, String>,
+    /// The nodes that run from another directory than they began in.
+    copied: BTreeSet<u64>,
     pub retain_bytes: u64,
     history: Arc<History>,
     root: TempDir,
@@ -134,6 +136,7 @@ impl Site {
             network: Arc::default(),
             disks: BTreeMap::new(),
             addresses: BTreeMap::new(),
+            copied: BTreeSet::new(),
             retain_bytes,
             history: Arc::default(),
             root: TempDir::new().unwrap(),
@@ -145,7 +148,7 @@ impl Site {
     }
 
     pub fn dir(&self, id: u64) -> PathBuf {
-        self.root.path().join(id.to_string())
+        self.root.path().join(if self.copied.contains(&id) { format!("{id}-copy") } else { id.to_string() })
     }
 
     fn member(&self, id: u64) -> Member {
@@ -185,6 +188,17 @@ impl Site {
         drop(self.runtimes.remove(&id));
         drop(log);
         self.disks[&id].lock().lose_power();
+    }
+
+    /// Starts a copy of a node in its place. Returns the original, which can call the others and gets no calls.
+    pub fn start_copy(&mut self, id: u64, backup: &Backup) -> (SiteLog, Runtime) {
+        let original = (self.log(id), self.runtimes.remove(&id).unwrap());
+        self.copied.insert(id);
+        copy_files(backup.0.path(), &self.dir(id));
+        self.disks.insert(id, Arc::new(Mutex::new(backup.1.clone())));
+        self.addresses.insert(id, format!("spare-{id}"));
+        self.start(id);
+        original
     }
 
     /// Freezes the node until the result is dropped.
