@@ -80,7 +80,9 @@ impl<'a, 'scope, 'env> Copier<'a, 'scope, 'env> {
                     if let Some(spot) = spot.or_else(|| copied.next().flatten()) {
                         parts.push(Part { content, spot });
                         tally.bytes = tally.bytes.saturating_add(content.size);
-                    } else if self.spoilt.contains(&content) || view.path_of(object, content).is_some() {
+                    } else if view.path_of(object, content).is_some()
+                        || self.spoilt.contains(&content) && !view.was_reported_lost(object, content)
+                    {
                         self.note_lack(
                             &mut tally,
                             &view.label_of(object, content),

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
-use hawser_model::{Absence, Name, ObjectId, Place, Seen, SiteId};
+use hawser_model::{Absence, Content, Name, ObjectId, Place, Seen, SiteId};
 use hawser_rules::{Ascent, Note, NoteKind, Stamp};
 
 use super::{ConflictKind, Directory, Thing, View};
@@ -99,6 +99,14 @@ impl View<'_> {
                 Some((want, [self.path(dir)?, vec![name]].concat()))
             })
             .collect()
+    }
+
+    /// Whether `content` is that of a version of `object` which has been listed as missing, and has not been found since.
+    pub fn was_reported_lost(&self, object: ObjectId, content: Content) -> bool {
+        let Some(file) = self.object(object) else { return false };
+        let versions = self.once_missing(object).into_iter();
+        let mut found = versions.filter_map(|version| self.find(&file, Seen { object, version }));
+        found.any(|it| !it.version.stored && it.version.body.bytes_apart() == Some(content))
     }
 
     /// `place`, or that of the outermost directory above it which has been removed.
