@@ -33,17 +33,21 @@ pub(super) struct Seeking {
     pub jobs: Vec<Key>,
     /// Those that have, and may be using them.
     began: BTreeSet<Key>,
-    repairs_since: Option<Duration>,
+    /// When each repair first waited, since this was last emptied. Another blob's search says nothing of who has this one.
+    repairs_since: BTreeMap<Key, Duration>,
+    repairs_emptied: Duration,
 }
 
 impl Seeking {
     /// A version that is wanted needs no more links: every site wants it, and the primary has links to all.
     fn waits(&mut self, now: Duration, key: Key, job: &Job) -> bool {
-        self.repairs_since.take_if(|since| now >= *since + SEEK_REPAIRS_EVERY);
+        if now >= self.repairs_emptied + SEEK_REPAIRS_EVERY {
+            (self.repairs_since, self.repairs_emptied) = (BTreeMap::new(), now);
+        }
         let since = match key {
             Key::File(..) => return false,
             Key::Recall(_) => job.advanced_at,
-            Key::Repair(_) => *self.repairs_since.get_or_insert(now),
+            Key::Repair(_) => *self.repairs_since.entry(key).or_insert(now),
         };
         let waits = now < since + SEEK_FOR;
         if waits {

@@ -193,6 +193,26 @@ fn an_old_version_is_sought_over_links_that_the_vessel_has_done_without() {
 }
 
 #[test]
+fn each_loss_is_sought_over_links_that_the_vessel_has_done_without() {
+    let mut world = fleet_with_a_vessel(HERE);
+    for bytes in [b"hull", b"keel"] {
+        (3..8).for_each(|office| world.cut(HERE, office));
+        let content = world.store(7, bytes);
+        world.run(60);
+        world.sites[HERE].store.note_loss(content.into());
+        world.sites[HERE].puller.handle_damage();
+        for _ in 0..20 {
+            if world.sites[HERE].puller.is_seeking() {
+                world.connect(HERE, 7);
+                world.run(2);
+            }
+            world.step();
+        }
+        assert_eq!(world.sites[HERE].store.read(content, 0, 4).unwrap(), bytes);
+    }
+}
+
+#[test]
 fn the_same_bytes_from_two_authors_keep_nobody_waiting_who_could_be_waited_for() {
     let mut world = fleet();
     world.run(1);
