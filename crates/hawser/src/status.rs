@@ -291,6 +291,7 @@ fn path(out: &mut dyn Write, report: &PathReport) -> io::Result<()> {
             "unknown (not all that it holds could be checked)"
         }
         State::Committed => "committed (safe at the primary site)",
+        State::Unknown => "unknown (this site is rejoining the fleet; ask again once it has)",
         State::Tentative if report.unsaved => "tentative (open, and its latest writes are on no disk yet)",
         State::Tentative => "tentative (saved here, not yet safe at the primary site)",
     };

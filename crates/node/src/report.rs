@@ -190,6 +190,19 @@ pub enum State {
     Tentative,
     /// Its version, name and ancestors are committed, and the primary site holds its bytes.
     Committed,
+    /// The site is rejoining, and cannot tell until it has.
+    Unknown,
+}
+
+impl State {
+    /// That of something which `rows` may prove to be committed, and which may have writes that are on no disk.
+    pub(crate) fn of(rows: &hawser_site::View, is_committed: bool, is_unsaved: bool) -> Self {
+        match is_committed {
+            true => Self::Committed,
+            false if !is_unsaved && rows.log().is_rejoining() => Self::Unknown,
+            false => Self::Tentative,
+        }
+    }
 }
 
 /// One file or directory.

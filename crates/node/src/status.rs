@@ -127,10 +127,12 @@ impl Node {
             let is_complete = silent_nodes.is_empty()
                 && beneath.as_ref().map_or(!item.body.is_directory(), |it| it.complete);
             let is_settled = is_committed && !rows.log().has_tentative_attrs(ino)?;
-            let all_committed = all_committed(is_settled, beneath.as_ref().map(|it| it.total), is_complete);
+            let state = State::of(&rows, is_committed, is_unsaved);
+            let all_committed = all_committed(is_settled, beneath.as_ref().map(|it| it.total), is_complete)
+                .filter(|_| state != State::Unknown);
             Ok::<_, PathError>(PathReport {
                 path: spell(path),
-                state: if is_committed { State::Committed } else { State::Tentative },
+                state,
                 shown: true,
                 incoming: view.is_incoming(ino),
                 unsaved: is_unsaved,

@@ -26,7 +26,7 @@ pub(crate) fn report(caller: &Caller, rows: &hawser_site::View, path: &[Name]) -
         want.stored && !rows.may_give_way() && !rows.log().tentative_objects().any(is_on_the_way);
     Some(PathReport {
         path: spell(path),
-        state: if is_committed { State::Committed } else { State::Tentative },
+        state: State::of(rows, is_committed, false),
         shown: false,
         incoming: true,
         unsaved: false,

@@ -43,9 +43,12 @@ impl Log<'_> {
         let (latest, own) = (self.latest_tenure(), self.head.opened_in.unwrap_or(self.head.term.tenure));
         let is_heir = (latest.takeovers, latest.taker) == (own.takeovers, own.taker)
             && latest.handovers > own.handovers;
-        latest > own && !is_heir
-            || self.is_adopting()
-            || transfer::may_take_back(self.rows, self.is_primary())
+        latest > own && !is_heir || self.is_rejoining()
+    }
+
+    /// Whether it is replacing its commits by the fleet's, or is about to. Until that ends it cannot say what is committed.
+    pub fn is_rejoining(&self) -> bool {
+        self.is_adopting() || transfer::may_take_back(self.rows, self.is_primary())
     }
 
     /// The objects with a change that is not safe at the primary yet. Some come more than once.

@@ -320,8 +320,13 @@ impl FileSystem {
             None => false,
         };
         // A version that is no longer shown may or may not have been committed; never claim that it was.
-        let committed = !unsaved && self.0.site.view().is_committed(ino).unwrap_or(false);
-        Ok(if committed { "committed" } else { "tentative" }.into())
+        let rows = self.0.site.view();
+        let state = match rows.is_committed(ino) {
+            Ok(true) if !unsaved => "committed",
+            _ if !unsaved && rows.log().is_rejoining() => "unknown",
+            _ => "tentative",
+        };
+        Ok(state.into())
     }
 
     /// The names of the extended attributes that `caller` may know of, each followed by a NUL.

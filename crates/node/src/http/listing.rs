@@ -88,17 +88,19 @@ impl Node {
                 let is_settled = is_committed && !rows.log().has_tentative_attrs(ino)?;
                 let beneath = unfinished.get(&name.to_string()).copied().filter(|_| kind == Kind::Directory);
                 let is_complete = silent.is_empty() && (names_all || kind != Kind::Directory);
+                let state = State::of(&rows, is_committed, unsaved.contains(&ino));
                 Ok(Item {
                     key: encode(name.as_bytes()),
                     kind: kind_of(&item.body),
                     size: item.body.bytes_apart().map_or(0, |content| content.size),
                     modified: item.mtime.to_string(),
                     site: site_name(&view, item.author),
-                    state: if is_committed { State::Committed } else { State::Tentative },
+                    state,
                     incoming: view.is_incoming(ino),
                     conflict: view.has_conflict(ino),
                     damaged: damaged.contains(&name),
-                    all_committed: all_committed(is_settled, beneath, is_complete),
+                    all_committed: all_committed(is_settled, beneath, is_complete)
+                        .filter(|_| state != State::Unknown),
                     beneath,
                     name: name.to_string(),
                 })
