@@ -644,3 +644,9 @@ Seed 224 of the new `dry-run-differs-from-pass` was set apart as a known failure
 | `rebuilt-site-forgets-stale-editor` | Only the setup. It used up inode numbers with empty files that never reached the log, which such files now do, so it could not be tried. It now uses another site's folders. It still demands that the directory's number has changed | As strict, by an independent reading |
 
 The same reader judged the new control of `retiring-drops-version-of-absent-author` an allowed trade. It no longer covers a third site that is switched off and intact.
+
+## A repeat follows its original
+
+| Test | Change | Verdict |
+|---|---|---|
+| `backups::a_repeat_stays_if_anybody_has_chosen_or_changed_it` | Only its last story's verdict. A site sees both names and deletes the newer. If the restored site has heard of that, the file must still be under the older name. If not, it must now be under the newer, where it used to be under the older | awaits a verdict |

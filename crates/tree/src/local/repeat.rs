@@ -5,8 +5,8 @@
 //! back beside it, the site deletes the repeat, by an ordinary operation, which gives way to any concurrent change or choice.
 //!
 //! It goes by the signed word of the life that made the draft, and by what became of the very same file. It leaves
-//! a repeat that anybody has touched, or whose file has gone to another name: somebody who saw both names may have
-//! deleted that one for its sake.
+//! a repeat that anybody has touched. One whose file has gone to another name is moved there, and never deleted: somebody
+//! who saw both names may have deleted that one for its sake. The two then show as one file, or as a listed conflict.
 
 use hawser_model::{Action, Added, Lamport, Moment, ObjectId, Op, Origin, Passage, Place, Seen};
 use hawser_rules::{Branch, Note, NoteKind, Object};
@@ -176,6 +176,24 @@ impl View<'_> {
         })
     }
 
+    /// Takes an untouched new file to where the file that it repeats has been moved.
+    fn move_to_original(&self, repeat @ Repeat { face: was, .. }: &Repeat) -> Vec<Op> {
+        let own = self.untouched_save(repeat).filter(|own| repeat.is_new_file() && own.place == was.place);
+        let Some((own, file)) = own.zip(self.object(repeat.original)) else { return Vec::new() };
+        let (from, original) = (own.place, file.trunk());
+        let to = original.place.clone();
+        // Bytes that the original no longer has must not come within more people's reach.
+        let is_safe = own.head.body == original.head.body
+            || self.barriers_needed(from.parent).is_subset(&self.barriers_needed(to.parent));
+        if original.removal().is_some() || from == to || !is_safe {
+            return Vec::new();
+        }
+        let passage = self.passage_of(&self.barriers(from.parent), &from, &to);
+        let moved = Action::Move { from, to, pin: false, passage };
+        let guard = self.guard_for_move(was.seen, &moved);
+        [moved].into_iter().chain(guard).map(|action| Op { seen: was.seen, action }).collect()
+    }
+
     /// For a file that stays: makes a rename that the repeat has kept from it, and closes the records of this site meeting itself.
     fn corrections(&self, repeat @ Repeat { face: was, .. }: &Repeat) -> Vec<Op> {
         let Some(file) = self.branch_of(was.seen).filter(|it| it.removal().is_none()) else {
@@ -246,7 +264,8 @@ impl Tree<'_> {
         self.put_repeats(&later);
         // After a loss it may have the newest bytes that are left.
         for repeat in due.into_iter().filter(|repeat| hindsight.last_loss <= repeat.since) {
-            let corrections = self.view().corrections(&repeat);
+            let corrections =
+                [self.view().corrections(&repeat), self.view().move_to_original(&repeat)].concat();
             if self.view().is_needless(&repeat, hindsight) {
                 self.take_back(repeat.face.seen, journal);
             } else if !corrections.is_empty() {

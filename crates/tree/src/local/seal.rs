@@ -48,7 +48,7 @@ impl View<'_> {
     }
 
     /// For a move that has `left` those barriers.
-    fn passage_of(&self, left: &Barriers, from: &Place, to: &Place) -> Passage {
+    pub(super) fn passage_of(&self, left: &Barriers, from: &Place, to: &Place) -> Passage {
         match from.parent == to.parent {
             true => Passage::default(),
             false => Passage { left: left.clone(), entered: self.barriers(to.parent) },

@@ -91,7 +91,7 @@ impl View<'_> {
     }
 
     /// Those of them that work in `directory` relies on: all but the [idle](Barrier::idle_along) ones.
-    fn barriers_needed(&self, directory: ObjectId) -> Barriers {
+    pub(crate) fn barriers_needed(&self, directory: ObjectId) -> Barriers {
         let barriers = self.barriers(directory);
         if barriers.len() < 2 {
             return barriers;

@@ -190,9 +190,25 @@ fn a_repeat_stays_if_anybody_has_chosen_or_changed_it() {
         let newer =
             story.0.shown(LUNDE).nodes().find(|it| describe(&it.item.body) == "=whole").unwrap().path.clone();
         assert!(is_left(hear(story.at(LUNDE, &[rm(&newer)])), "=half"));
-        // The same, where the file has gone on under another name.
+        // The same, where the file has gone on under another name. Unless Skarv has heard of that delete, the repeat follows it there.
         let story = repeated(SKARV, &[write("f", "new")], &[mv("f", "g")]).meet(LUNDE, TERNE);
-        assert!(is_left(hear(story.at(LUNDE, &[rm("g")])), "f=new"));
+        assert!(is_left(hear(story.at(LUNDE, &[rm("g")])), if is_heard { "f=new" } else { "g=new" }));
+    }
+}
+
+#[test]
+fn a_new_file_that_is_sealed_twice_follows_its_renames() {
+    let stories = [
+        (vec![write("f", "new")], vec![mv("f", "g")], vec!["a=old", "g=new"]),
+        (vec![write("f", "new")], vec![mv("f", "g"), mv("g", "h")], vec!["a=old", "h=new"]),
+        (vec![write("f", "new")], vec![mkdir("d"), mv("f", "d/f")], vec!["a=old", "d/", "d/f=new"]),
+        (vec![mkdir("d")], vec![mv("d", "e")], vec!["a=old", "e/"]),
+    ];
+    for (caught, then, tree) in stories {
+        for (site, first) in [(SKARV, TERNE), (SKARV, LUNDE), (BERGEN, TERNE)] {
+            println!("{caught:?}, then {then:?} at {site}, and {first} first");
+            repeated(site, &caught, &then).commit(&[first]).ends_with(&tree, &[]);
+        }
     }
 }
 
