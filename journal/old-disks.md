@@ -2,12 +2,6 @@
 
 A disk from the past looks like a restart. The code that deals with that has bred few bugs lately, so it gets three rules and no rewrite.
 
-| Rule | State |
-|---|---|
-| A contradicted node delivers before it drops anything | Written. Its last fix has not been compiled |
-| Each start has a number in the site log, which fences lower ones | Not begun |
-| A new file keeps its id across a cold start | Not begun |
-
 ## A contradicted node delivers
 
 A node whose history a majority contradicts used to clear its rows at once. It may have had the only copy of confirmed saves (K18, and most of K15).
@@ -27,34 +21,65 @@ It has no majority to seal drafts with, so it runs a cold start and the sealing 
 **What is left.**
 
 - A node that crashed with entries which it had not applied durably is no rival, and Raft overwrites them. Nothing tells it whether they had been confirmed. That is the rest of K15.
-  Delivering every overwritten entry would end it, but would also bring back unconfirmed changes after each ordinary blackout.
+  Delivering every overwritten entry would end it, but would also bring back unconfirmed changes after each ordinary blackout. So this part is open, and not inherent.
 - A database that was in use stays in a draft until a file system has cleared up after it. Such a node keeps everything and waits for `recover` or `reset`, where it used to catch up.
-  That is from reading. The audit always has a database open, so it may meet this.
+  That is from reading. Sealing the database and its log as they are would let that log meet another version of the database.
 
-## Two smaller changes
+## A later start fences an earlier one
+
+A copy of a node's disk that starts while the original is out of reach cannot be told from a move. When both then ran, the site sent to each in turn, and each took the other's batches for an earlier run's.
+
+The site log had the number already: a run's first batch has a serial above all earlier ones, and the state names the run that had the last turn. So nothing new is stored (`sitelog/src/fence.rs`).
+A probe says that its sender was the latest start at the point which it has applied. A receiver that has applied more of the same history, and finds another run there, answers with an order to stop.
+Without a report the earlier run has no ticket to campaign with, and its address is not taken up again. A run that applies a later one's batch stops by itself.
+
+| Option | Why not |
+|---|---|
+| Put the number in each batch's tag | The leader refuses those batches already. It would be stored, and so wait for the fleet's level |
+| Compare bare numbers | After a whole site is restored they are used again, and a node from the abandoned history would stop a sound one |
+| Fence the later start, which is more likely a trial | It has been admitted and has confirmed saves. The earlier one may be dead |
+| Only stop | systemd starts the node again, which would fence the copy, and so on in turn. So it notes the copy's address, and does not start while that answers |
+
+It ends the README's line on such copies (`copy-of-cut-off-node-runs-beside-it`). A site's only voter is never fenced, since two of those have two histories. Between its return and its first probe, about 100 ms,
+the earlier run can still call a neighbour, though no batch of its takes effect. Neighbours that run 0.2.1 give no such order.
+
+## A repeat follows its original
+
+A restored site that cannot wait seals a new file again, under a new id. If the original had been renamed, the file stayed under both names.
+
+| Option | Verdict |
+|---|---|
+| Keep the id across the cold start | An object's id is its first version's, and the two first versions may have different bytes. So the repeat needs an operation that makes a fork of an object which may not exist yet. A move goes by the version that it names, so the original's rename would still leave that fork behind. It needs new rules for moves and deletes too. Not built |
+| Delete the repeat | Somebody who saw both names may have deleted the other, and then neither is left |
+| **Move it to the original's place** (taken) | Ordinary operations, at any level. Equal bytes show as one file, and others as a listed conflict. At worst the file outlives a delete, under the name that was deleted |
+
+It ends `restored-site-repeats-renamed-file`. [A file that was renamed and then deleted](bugs/restored-site-repeats-file-renamed-and-deleted.md) is still open, and only the first option would end that.
+
+## Smaller changes
 
 - `site rescue` names every unsent delete, move and change to a directory's attributes, and its archive has those directories (part of K11). It reads the entries, after sealing drafts in memory. Saves that a retired site confirms before it hears still need that rescue.
 - A delivery heeds the pauses and caps that the receiver knows of. The sender's own are stale, and it could never hear of their end. Budgets and `--wait` are not heeded: the ledgers are at two gateways that see nothing of a delivery,
   and bytes go before their entries, so one file that waits would hold up all. Refusing any link that has a budget would strand most vessels' saves.
 
-## What has been run
+- While a site rejoins, a file's state is `unknown`. A handover still leaves deleted files' bytes to a later `wait --committed`, so a file that is revived meanwhile is tentative again.
+  That has the same root as [a full primary's](bugs/simulated-commit-is-taken-back-on-full-primary.md).
 
-One debug build, from before the empty commit was added. Each story ran once, and none with an earlier program or as a control.
+## What no system can do
 
-| What | Result |
-|---|---|
-| `outvoted-node-drops-only-copy` | **Failed**, as above. It stays a known failure until it has held |
-| `unannounced-old-disk-loses-save` | Held. Its log was not read, so it is not known to have gone through a delivery |
-| `rescue-passes-over-deletes-and-directories`, `rescue-leaves-out-names`, `unsent-saves-cross-paused-link` | Held |
-| The simulator's 318 kept histories, and the two new ones | Held |
+The brief demands that a save is done once it is on the local disk, that only a full disk refuses one, and that reads are served locally, through three weeks without a link.
 
-Not run: `make lint`, any unit test, new seeds, the e2e tests, the audit, and any repeat. The changes to `crates/sitelog/tests/group` have never been compiled.
+**K10: a bad disk at a site of one node.** A vessel is cut off, and a save returns, as it must. All that depends on its bytes is now on that one disk. Let the disk lose everything. The rest of the fleet has the same bits
+whether the save said "north" or "south", so it cannot produce the right one in both cases. More copies on the same disk would outlive a bad sector, but no number of them outlives the disk. A site of three nodes is the cure.
 
-## Next steps
+**K9: the primary loses all its disks.** An office saves at the primary while every link is down. The primary fixes the order, so the save has its final place and is `committed`. Then its disks are lost, and the argument for K10 applies.
+No system keeps that save. One could only withhold the word until a second site has the bytes, which is another meaning than the brief's, where one designated site commits.
 
-1. Build. Run `outvoted-node-drops-only-copy`. Once it holds, take it off both lists. `docs/site.md` and the changelog already describe that behaviour.
-2. Run the four new stories 20 times, and with 0ec16ca0, where they must fail. Then `cargo test -p hawser-sitelog`, the simulator on new seeds, and the stories and e2e tests that roll a disk back, rescue or deliver.
-3. Start numbers. The serial of a run's first batch (`Lane::open` in `sitelog/src/submit.rs`) is such a number already. Put it in `Tag`, have `State::turn_of` refuse a lower one, and answer that run's probes and votes with an order to stop.
-   The new fields need level 5, which the site log does not know yet.
-4. `restored-site-repeats-renamed-file` needs a level-5 operation that creates a file or else saves it, since a second `Create` of one id is refused.
-5. `unknown` for a file's status while a site rejoins, and a handover that includes deleted files' bytes. [A full primary](bugs/simulated-commit-is-taken-back-on-full-primary.md) raises the same question about P15.
+**K43 and K147: old answers after a restore.** In one history a site stops on Monday, and starts again cut off. In another it runs on, saves x on Tuesday, is put back to Monday's disks, and starts cut off.
+It has the same bits and hears the same silence. In the first it must serve reads and saves, so it does in the second, without x. The same holds for a majority's old disks that cannot hear the later nodes,
+where the first history is that of a site which never had those. This covers only the time until it hears another site or node. From then on it could make reads wait for its own saves, and does not: that part of K147 is open.
+
+**K11: a retired site confirms saves until it hears.** A vessel that is cut off has the same bits whether or not the office has retired it. If it has not, it may refuse no save. So it confirms them in both cases.
+They stay on its disks, and `site rescue` gets them out. That they do not return by themselves is a choice, since a site may be retired because it was stolen.
+
+**K15: old reads with `trust-disks on`.** [The blackout's argument](blackout.md#why-no-rule-can-do-that): two nodes start from the same bits whether or not one disk was put back, and the option tells them to carry on.
+So they answer without the save until the third node is back. Losing the save after that is not forced, as [above](#a-contradicted-node-delivers).

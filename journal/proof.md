@@ -35,6 +35,12 @@ and the tests that retirements, restores, seeds and imports had of their own.
 - **Retiring an absent site** assumed that authors have what they saved, unless they said otherwise. Now every version that the primary cannot prove must be proven by a site within reach.
   The price is a refusal for versions that were saved and given up after that site left. Acknowledgements cannot rule those out, since they lag behind what a site has.
 
+### Who else asks
+
+- **A removal** counts a neighbour's copy only if that is proven, and is refused if a node that is up cannot say (`site/src/bytes/last_copies.rs`).
+- **`wait`** takes other sites' proofs for what they hold, and this site's for what needs repair. For a version that has landed it goes by the rows, since landing took a proof. It does not read the tree again: that is `verify`.
+- **A backup** reads and checks every blob that it stores, which is more than any proof. A read that fails records the damage.
+
 ## Ready means that the disk and the mount answer
 
 A real save would put a file into the tree. So `/ready` syncs a change to a directory's time, and has the gate call `statfs` on the mount (`node/src/vitals.rs`).
@@ -48,3 +54,5 @@ A real save would put a file into the tree. So `/ready` syncs a change to a dire
 - `primary-commits-save-that-its-bucket-has-lost`, `import-passes-over-what-bucket-has-lost`: whatever was in a bucket counted as sound.
 - `retiring-drops-version-of-absent-author`, and K17 (`retiring-drops-history-that-full-disk-gave-up`): a site that was away, or had thinned its history, counted as having it.
 - `hung-disk-passes-for-healthy`, `paused-gate-passes-for-ready`: readiness asked only the site log.
+- A vessel that went on giving `EIO` for bytes that it had lost. That report had no story, and the plain one holds (`vessel-that-loses-shown-bytes-gets-them-again`). One cause was found by reading: a vessel closes spare links after 30 s,
+  and opened them for repairs only once an hour, whichever blob was lost. Each blob now has its own hour.
