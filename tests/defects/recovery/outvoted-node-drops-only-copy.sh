@@ -30,8 +30,8 @@ control || { must lab roll-back skarv-3 tuesday; must lab start skarv-3; }
 [ "$(timeout 60 cat "$S/note")" = wednesday ] || shows "the third node does not catch up"
 control && holds
 
-has_all() { cmp "$T/survey" "$1/survey" && grep -qx north "$1/track" && [ "$(ls "$1" | xargs)" = "final note survey track" ]; }
-within 30 has_all "$(mnt skarv-1)" || shows "the vessel has only: $(ls "$(mnt skarv-1)" | xargs)"
+has_all() { cmp "$T/survey" "$1/survey" && grep -qx north "$1/track" && [ "$(ls -m "$1")" = "final, note, survey, track" ]; }
+within 30 has_all "$(mnt skarv-1)" || shows "the vessel has only: $(ls -m "$(mnt skarv-1)")"
 must lab heal
-within 90 has_all "$B" || shows "the office has only: $(ls "$B" | xargs)"
+within 90 has_all "$B" || shows "the office has only: $(ls -m "$B")"
 holds

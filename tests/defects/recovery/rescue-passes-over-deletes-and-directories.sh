@@ -23,5 +23,5 @@ for line in 'obsolete: it was deleted' 'last: it was deleted' 'drafts: it was mo
     grep -q "^$line" "$T/said" || shows "the rescue does not say \"$line\", but: $(cat "$T/said")"
 done
 must on bergen-1 import - --to rescued <"$T/rescued.tar"
-[ -d "$B/rescued/approved" ] && [ "$(stat -c %a "$B/rescued/wages")" = 700 ] || shows "the archive has only: $(tar tvf "$T/rescued.tar")"
+[[ -d $B/rescued/approved && $(stat -c %a "$B/rescued/wages") == 700 ]] || shows "the archive has only: $(tar tvf "$T/rescued.tar")"
 holds

@@ -25,5 +25,5 @@ must lab start skarv-3
 must save "$(mnt skarv-3)/note" meanwhile
 must lab start skarv-1
 has_both() { [ "$(timeout 20 cat "$(mnt "$1")"/{survey,note} | xargs)" = "unsent meanwhile" ]; }
-for node in skarv-{1,2,3}; do within 30 has_both "$node" || shows "$node has only: $(ls "$(mnt "$node")" | xargs)"; done
+for node in skarv-{1,2,3}; do within 30 has_both "$node" || shows "$node has only: $(ls -m "$(mnt "$node")")"; done
 holds
