@@ -7,4 +7,5 @@ The node then aborted, and every read failed with `ENOTCONN`. That run kept no l
 **Fix.** Each runtime keeps a thread. A large commit, and `hawser usage`, do their work themselves if they get none.
 **Test.** `tests/defects/nodes/node-without-threads-stops.sh` failed before and passes now. Only the site log's abort was seen; the others were found by reading.
 **Review.** Under a `pids` limit, a node that stayed up was refused 6,249 threads, and had all of 3,000 notes and a file of 20 MB right after `wait`. No read gave wrong bytes or a missing name.
+`wait-without-threads-is-right` keeps that trial, and shows that a wait fails at a node which has died. The one sighting was never reproduced.
 **Cost.** Ten more wake-ups a second. A node that must start, or begin to lead, with no id left still stops.
