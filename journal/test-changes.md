@@ -733,3 +733,7 @@ The verdicts are by a developer who wrote none of these changes.
 | `samba-client-that-returns-finds-its-writes` (`emptied`), `samba-save-after-lost-connection-gets-the-halfs-bytes` (`patched`) | They demanded that a short write at offset 0 go into the emptied file, and into the old version. Both now demand that it is refused and leaves the old version whole. The second also demands that it works after a read | An allowed trade, of a wrong answer for a refusal. Both empty the file, lose the connection, open it anew and write less than its length at 0, so no server can pass both as they were. The stories and their other cases are unchanged, the refusal must have its exact status, and the first still forbids a needless copy |
 | `smb-big-directory`, `scripts/compare-samba`, the benchmark | They leave `hawser` out of their ext4 share, where the first and last left out `glusterfs_fuse` | As strict. The module refuses a share that is not on the mount, and nothing that is judged has changed |
 | `a_servers_own_connection_to_another_is_no_clients` | Removed with the parser of `/proc/net/tcp` that it tested | Nothing is left to test. `samba-client-that-leaves-finishes-nothing` demands what that parser was for |
+
+## A repeat follows its original
+
+| `backups::a_repeat_stays_if_anybody_has_chosen_or_changed_it` | Only its last story's verdict. A site sees both names and deletes the newer. If the restored site has heard of that, the file must still be under the older name. If not, it must now be under the newer, where it used to be under the older | awaits a verdict |

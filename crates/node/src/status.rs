@@ -135,10 +135,12 @@ impl Node {
             let is_complete = silent_nodes.is_empty()
                 && beneath.as_ref().map_or(!item.body.is_directory(), |it| it.complete);
             let is_settled = is_committed && !rows.log().has_tentative_attrs(ino)?;
-            let all_committed = all_committed(is_settled, beneath.as_ref().map(|it| it.total), is_complete);
+            let state = State::of(&rows, is_committed, is_unsaved);
+            let all_committed = all_committed(is_settled, beneath.as_ref().map(|it| it.total), is_complete)
+                .filter(|_| state != State::Unknown);
             Ok::<_, PathError>(PathReport {
                 path: spell(path),
-                state: if is_committed { State::Committed } else { State::Tentative },
+                state,
                 shown: true,
                 incoming: view.is_incoming(ino),
                 waits_for: arrivals::awaited(caller, &view, held),
@@ -192,6 +194,13 @@ impl Node {
 
     /// Why the mount is not usable yet.
     pub(crate) fn why_starting(&self) -> String {
+        if let Some(why) = self.wan.why_undelivered() {
+            return format!(
+                "the site has gone on from a backup, without changes that this node has. It catches up once it has \
+                 delivered those, and has yet to ({why})\nhint: do not erase it. If this lasts, `hawser recover` here \
+                 makes the site carry on from this node, and `hawser reset` sets its data aside"
+            );
+        }
         let nodes = self.site.nodes();
         if nodes.iter().any(|node| node.role == Role::Leader) || nodes.len() < 2 {
             return "the node is still starting, or catching up with its site".to_owned();

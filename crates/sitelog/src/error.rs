@@ -42,9 +42,15 @@ pub enum Stopped {
     /// It had served, when it found that the site has gone on with another history.
     #[error(
         "the site's other nodes have gone on from a backup, without entries that this node has applied; \
-         if it is started again, it drops what it has and catches up from them"
+         if it is started again, it delivers what only it has, and catches up from them"
     )]
     Forked,
+    /// Another process has started as this node since this one did.
+    #[error(
+        "a copy of this node's disk has been started, and has taken its place in the site; \
+         to go back to this one, stop the copy first"
+    )]
+    Fenced,
 }
 
 /// Why a command got no reply.

@@ -3,7 +3,7 @@
 use std::fs;
 
 use hawser_model::NodeId;
-use hawser_sitelog::{Handling, OpenError, Role};
+use hawser_sitelog::{Handling, OpenError, Role, Stopped};
 
 use crate::ledger::Disk;
 use crate::site::{Backup, Site, until};
@@ -499,6 +499,47 @@ fn a_disk_from_an_abandoned_history_gives_way_to_the_majority() {
         site.settle();
         site.check();
     }
+}
+
+#[test]
+fn a_node_stops_once_a_copy_of_its_disk_has_started() {
+    for place in [0, 1] {
+        let mut site = Site::of(3);
+        let id = site.settle()[place];
+        site.kill(id);
+        let backup = site.back_up(id);
+        site.start(id);
+        site.settle();
+        site.write(id).wait();
+        let pause = site.pause(id);
+        let (original, runtime) = site.start_copy(id, &backup);
+        site.settle();
+        site.write(id).wait();
+        drop(pause);
+        let stopped =
+            async { tokio::time::timeout(std::time::Duration::from_secs(90), original.stopped()).await };
+        assert_eq!(runtime.block_on(stopped), Ok(Stopped::Fenced));
+        site.write(id).wait();
+        site.check();
+    }
+}
+
+#[test]
+fn a_disk_from_an_abandoned_history_drops_nothing_until_its_owner_says_so() {
+    let mut site = Site::of(3);
+    let tuesday = restored_with_a_later_backup(&mut site);
+    site.kill(3);
+    site.restore(3, &tuesday);
+    let own = site.disks[&3].lock().committed.rows.clone();
+    site.open(3).unwrap();
+    until("it is contradicted", || *site.log(3).contradicted().borrow());
+    let write = site.write(3).stays_waiting();
+    site.write(1).wait();
+    assert_eq!(site.log(3).rivals(), ["host-1", "host-2"]);
+    assert!(site.disks[&3].lock().committed.rows.starts_with(&own));
+    site.log(3).drop_history();
+    write.wait();
+    site.check();
 }
 
 /// Nodes 1 and 2 are stopped, and have disks from before node 3 joined. That alone has the latest commands.
