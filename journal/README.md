@@ -117,6 +117,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Fresh reads across a site's nodes](fresh-reads.md)
 - [A quicker mount: loans, passes and riders](loans.md)
 - [A quicker mount: one thread for the kernel's requests, and what is left](crew.md)
+- [What the kernel does not tell the node: `sync`, unfit machines and mappings](kernel.md)
 - [Zeros on Linux before 6.6](older-kernels.md)
 - [Node ids for directories that change behind the kernel's back](node-ids.md)
 - [Staging writes, and when other sites may see them](staging.md)

@@ -644,3 +644,13 @@ Seed 224 of the new `dry-run-differs-from-pass` was set apart as a known failure
 | `rebuilt-site-forgets-stale-editor` | Only the setup. It used up inode numbers with empty files that never reached the log, which such files now do, so it could not be tried. It now uses another site's folders. It still demands that the directory's number has changed | As strict, by an independent reading |
 
 The same reader judged the new control of `retiring-drops-version-of-absent-author` an allowed trade. It no longer covers a third site that is switched off and intact.
+
+## With the refusal of unfit machines
+
+| Test | Change | Verdict |
+|---|---|---|
+| The lab, `lib.sh` and `run-tests` | Their nodes accept every risk, so all tests run where they ran before. `unfit-machine-is-served` accepts none | Awaits a verdict |
+| `hidden-append-by-flag-is-misplaced` | Split. A node without `CAP_SYS_PTRACE` is now refused, which `unfit-machine-is-served` demands. This script hides the flag by `io_uring` instead, with the same verdict, and is still a known failure | Awaits a verdict |
+| `syncfs-saves-nothing` | Unchanged from Linux 6.18. On an older kernel it demands that the node has found the risk | Awaits a verdict |
+| `older-kernel-reads-zeros` | It let a refusal pass. It now accepts the risk, and always plays its story | Awaits a verdict |
+| `a_stop_saves_mapped_pages_and_syncfs_saves_the_rest` | It knows a kernel that sends no `syncfs` by the log's new words | Awaits a verdict |

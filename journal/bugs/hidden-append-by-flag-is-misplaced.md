@@ -6,6 +6,6 @@ Status: tried and failed
 **Fix.** None is possible from the request alone. An append by the flag and a `pwrite` at the file's end arrive alike, and once another node has added to the file one must move and the other must not.
 Plain `O_APPEND` is not affected, now that [long appends stay whole](unprivileged-node-cuts-appends.md).
 **Experiments**, on Linux 7.3. Read with `strace`, the two requests were the same in every byte but their serial numbers, so no fix is possible for `RWF_APPEND`.
-Refusing to start without that capability was rejected. It would end every node that an ordinary user runs, and two scripts that hold on such nodes, to spare a conflict copy, and `io_uring` would remain.
+Refusing to start without that capability was rejected at first. [It is now done](../kernel.md#refusing-a-machine), and the script plays what remains, which is `io_uring`.
 **Test.** `tests/defects/saves/hidden-append-by-flag-is-misplaced.sh`, which is expected to fail.
 **Cost.** None.

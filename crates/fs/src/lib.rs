@@ -32,6 +32,7 @@ pub use editors::deputies::{AskForReaders, WhoHasRead};
 pub use error::{Errno, Result};
 pub use file_system::{Caller, FileSystem};
 pub use fuse::locate::{Located, locate, mount_point_of, mount_points_in_fstab, overlaps, without_links};
+pub use fuse::risks::{Risk, Unfit};
 pub use fuse::{Covered, EarlyMount, Mount, MountError, MountOptions, mount};
 pub use gate::{Gate, keep_gate};
 pub use hawser_tree::UNFINISHED_XATTR;

@@ -301,12 +301,24 @@ pub(crate) struct Serve {
     /// Move new content there after this long, even if there is little of it
     #[arg(long, value_name = "DURATION", env = "HAWSER_BUCKET_AFTER", default_value = "10m", value_parser = duration)]
     pub(crate) bucket_after: Duration,
+    // Gains a node on an older kernel, or without root's powers. Off because the mount can then answer wrongly.
+    // Give it where the machine cannot be changed, and no program makes those calls. See journal/kernel.md.
+    /// Serve although this machine can give wrong answers. Without it, `serve` says which, and names each risk
+    #[arg(long, value_name = "RISK,...", env = "HAWSER_ACCEPT_RISKS", default_value = "", hide_default_value = true, value_parser = risks)]
+    pub(crate) accept_risks: Risks,
     /// What to log on stderr: a level, or a filter such as `info,hawser_net=debug`
     #[arg(long, value_name = "FILTER", env = "HAWSER_LOG", default_value = "info")]
     pub(crate) log: String,
     /// How to write log lines
     #[arg(long, value_name = "FORMAT", env = "HAWSER_LOG_FORMAT", default_value = "text")]
     pub(crate) log_format: LogFormat,
+}
+
+#[derive(Clone)]
+pub(crate) struct Risks(pub(crate) Vec<hawser_fs::Risk>);
+
+fn risks(names: &str) -> Result<Risks, String> {
+    names.split_terminator(',').map(str::parse).collect::<Result<_, _>>().map(Risks)
 }
 
 #[derive(Clone, Copy, ValueEnum)]

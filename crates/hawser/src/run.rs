@@ -135,6 +135,7 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
             addresses: args.listen.map(|listen| dialable(Port { listen, advertise: args.advertise })),
             early_mount,
             gate,
+            accepted_risks: args.accept_risks.0,
             console,
             max_rate: args.max_rate,
             bucket: bucket.map(|bucket| (std::sync::Arc::new(bucket) as _, args.bucket_after)),

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hawser_content::{Bucket, RemoteOptions};
-use hawser_fs::{EarlyMount, FileSystem, Gate, Mount, MountOptions};
+use hawser_fs::{EarlyMount, FileSystem, Gate, Mount, MountOptions, Risk};
 use hawser_net::{Names, Net};
 use hawser_replica::Command;
 use hawser_site::Site;
@@ -40,6 +40,8 @@ pub struct ServeOptions {
     pub early_mount: Option<Arc<EarlyMount>>,
     /// The process that stays root.
     pub gate: Arc<Gate>,
+    /// On a machine that has any other, the node does not start.
+    pub accepted_risks: Vec<Risk>,
     /// The console, health checks and metrics.
     pub console: Option<Arc<Console>>,
     /// The most bytes a second, each way, that this node trades with other sites while it is the gateway.
@@ -155,7 +157,7 @@ pub async fn serve(options: ServeOptions, stop: impl Future<Output = ()>) -> Res
 
     let mut mount = None;
     let outcome = tokio::select! {
-        error = node.run(&home, options.mount, options.early_mount, options.gate, &mut mount, &mut tasks) => Err(error),
+        error = node.run(&home, options, &mut mount, &mut tasks) => Err(error),
         stopped = node.site.log().stopped() => Err(Error::Stopped(stopped)),
         unknown = node.site.follow_level() => Err(Error::Refused(unknown.to_string())),
         () = stop => Ok(()),
@@ -261,18 +263,18 @@ impl Node {
     async fn run(
         self: &Arc<Self>,
         home: &Arc<Home>,
-        mountpoint: PathBuf,
-        early: Option<Arc<EarlyMount>>,
-        gate: Arc<Gate>,
+        options: ServeOptions,
         mount: &mut Option<Mount>,
         tasks: &mut JoinSet<()>,
     ) -> Error {
+        let ServeOptions { mount: mountpoint, early_mount: early, gate, accepted_risks, .. } = options;
         // Mounting first makes programs wait for the site, where they would find an empty directory.
         let options = MountOptions {
             mountpoint: mountpoint.clone(),
             data_dir: home.dir().to_owned(),
             early,
             gate: gate.clone(),
+            accepted_risks,
         };
         let mounted = match hawser_fs::mount(self.site.clone(), options).await {
             Ok(mounted) => mount.insert(mounted),
@@ -303,6 +305,7 @@ impl Node {
             () = gate.ended() => {
                 return Error::Refused("the node's second process, `hawser gate`, was killed\nhint: start the node again".into());
             }
+            error = mounted.unfit() => return error.into(),
             () = serve => {
                 let hint = "hint: stop a node with SIGTERM instead";
                 return Error::Refused(format!("{} was unmounted\n{hint}", mountpoint.display()));

@@ -9,6 +9,10 @@
 
 sites bergen
 B=$(mnt bergen-1)
+if ! kernel_is_fit; then
+    grep -q 'accepted risk.*lost-sync' "$(log bergen-1)" || shows "the node does not know that it hears of no sync"
+    holds "this kernel sends none, and the node runs only because the lab accepts that"
+fi
 must save "$B/log" first
 program logger
 must does logger "os.write(os.open('$B/log', os.O_WRONLY | os.O_APPEND), b'second')"

@@ -20,6 +20,9 @@ use crate::topology::Topology;
 /// Every node has an address to itself, so all use one port.
 const PORT: u16 = 7400;
 
+/// A lab holds nothing of value, and is to run on any kernel and in containers. Each node logs the risks that it has.
+const ALL_RISKS: &str = "lost-sync,mixed-reads,unguarded-copies,hidden-programs";
+
 /// How to run a lab.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -252,6 +255,7 @@ impl Lab {
             command = Command::new("env");
         }
         let node = &self.nodes[machine];
+        command.env("HAWSER_ACCEPT_RISKS", ALL_RISKS);
         command.arg("--").arg(program).envs(self.options.env.iter().cloned());
         command.env("HAWSER_DATA", node.disk.data());
         node.clock.iter().for_each(|clock| clock.apply(&mut command));

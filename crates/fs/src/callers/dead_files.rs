@@ -15,6 +15,8 @@ use crate::callers::process::has_ended;
 
 /// `/proc` can wait for a process that is in `exec`, and that for any file system.
 const LONGEST_LOOK: Duration = Duration::from_secs(5);
+/// A mount has no device, or a loop device.
+const MOUNT_MAJORS: [u32; 2] = [0, 7];
 /// Each takes a descriptor.
 const MOST_WATCHED: usize = 4096;
 
@@ -67,14 +69,16 @@ fn dead_files_of(pid: u32) -> impl Iterator<Item = Option<DeadFile>> {
     fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten().map(move |descriptor| {
         let stat = |flags| statx(CWD, descriptor.path(), flags, StatxFlags::BASIC_STATS);
         let file = stat(AtFlags::STATX_DONT_SYNC).ok()?;
-        if file.stx_dev_major != 0 || FileType::from_raw_mode(file.stx_mode.into()) != FileType::RegularFile {
+        if !MOUNT_MAJORS.contains(&file.stx_dev_major)
+            || FileType::from_raw_mode(file.stx_mode.into()) != FileType::RegularFile
+        {
             return None;
         }
         // Only a mount that has been detached is asked, since a live one may keep the caller waiting.
         let mounts: &String = mounts.get_or_insert_with(|| {
             String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/mountinfo")).unwrap_or_default()).into()
         });
-        if mounts.contains(&format!(" 0:{} ", file.stx_dev_minor))
+        if mounts.contains(&format!(" {}:{} ", file.stx_dev_major, file.stx_dev_minor))
             || !matches!(stat(AtFlags::STATX_FORCE_SYNC), Err(Errno::NOTCONN | Errno::CONNABORTED))
         {
             return None;

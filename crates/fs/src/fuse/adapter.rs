@@ -3,14 +3,14 @@
 use std::ffi::OsStr;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use fuser::{
-    FallocateFlags, FileHandle, FileType, INodeNo, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner,
-    RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock,
-    ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr,
-    Whence, WriteFlags, XattrFlags,
+    FallocateFlags, FileHandle, FileType, INodeNo, InitFlags, KernelConfig, LockOwner, LockType, Mode,
+    OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
+    ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId,
+    SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
 };
 use hawser_model::{Body, MAX_NAME_BYTES};
 use hawser_site::Family;
@@ -44,6 +44,8 @@ pub(super) struct Adapter {
     pub gate: Arc<Gate>,
     /// The gate has been put up, or cannot be.
     pub guarded: watch::Receiver<bool>,
+    /// What the kernel has offered, as far as the node wants it.
+    pub agreed: Arc<OnceLock<InitFlags>>,
 }
 
 impl Adapter {
@@ -65,7 +67,7 @@ impl Adapter {
 
 impl fuser::Filesystem for Adapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        handshake::agree(&self.fs, config)
+        handshake::agree(&self.fs, config).map(|flags| _ = self.agreed.set(flags))
     }
 
     fn destroy(&self) {

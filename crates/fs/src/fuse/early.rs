@@ -2,22 +2,20 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rustix::mount::MountFlags;
 
+use super::connection::Connection;
 use super::{Covered, MountError, clear_dead_mounts, read_ahead_setting};
 use crate::callers::dead_files::{DeadFile, dead_files};
 use crate::editors::editors_file;
-use crate::fuse::locate::SUBTYPE;
 
 /// A mount that nothing serves yet. Calls on it wait, and fail once this process has ended.
 #[derive(Debug)]
 pub struct EarlyMount {
-    device: File,
+    pub(super) connection: Connection,
     pub(super) covered: Arc<Covered>,
     /// It can be opened only by root, and set only once the mount is served.
     read_ahead: Option<File>,
@@ -36,21 +34,11 @@ impl EarlyMount {
         let editors = Mutex::new(editors_file::Opened::new(mountpoint, &source).ok());
         let mount = || {
             let covered = Covered::open(mountpoint)?.into();
-            let device = File::options().read(true).write(true).open("/dev/fuse")?;
-            let fd = device.as_raw_fd();
-            let options = format!(
-                "fd={fd},rootmode=40000,user_id={uid},group_id={gid},default_permissions,allow_other"
-            );
-            let flags = MountFlags::NOATIME | MountFlags::NOSUID | MountFlags::NODEV;
-            let options = std::ffi::CString::new(options)?;
-            rustix::mount::mount(&source, mountpoint, format!("fuse.{SUBTYPE}"), flags, Some(&*options))?;
-            Ok(Self { device, covered, dead_files, editors, read_ahead: read_ahead_setting(mountpoint).ok() })
+            let connection = Connection::mount(mountpoint, &source, uid, gid)?;
+            let read_ahead = read_ahead_setting(mountpoint).ok();
+            Ok(Self { connection, covered, dead_files, editors, read_ahead })
         };
         mount().map_err(|error| MountError::Mount(mountpoint.into(), error))
-    }
-
-    pub(super) fn device(&self) -> io::Result<OwnedFd> {
-        Ok(self.device.try_clone()?.into())
     }
 
     pub(super) fn read_ahead_setting(&self) -> io::Result<File> {

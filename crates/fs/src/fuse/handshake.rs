@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use fuser::{InitFlags, KernelConfig};
 
+use super::risks::{Finding, Risk};
 use crate::FileSystem;
 
 /// The most reads ahead, write-backs and releases in progress at once.
@@ -23,17 +24,23 @@ const WELCOME: InitFlags = InitFlags::FUSE_PARALLEL_DIROPS
     .union(InitFlags::FUSE_HAS_SYNCFS)
     .union(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
 
-pub(super) fn agree(fs: &FileSystem, config: &mut KernelConfig) -> io::Result<()> {
+pub(super) fn agree(fs: &FileSystem, config: &mut KernelConfig) -> io::Result<InitFlags> {
     let too_old =
         |missing| io::Error::other(format!("the kernel lacks {missing:?}; use Linux 5.11 or later"));
-    config.add_capabilities(REQUIRED | (WELCOME & config.capabilities())).map_err(too_old)?;
+    let agreed = REQUIRED | (WELCOME & config.capabilities());
+    config.add_capabilities(agreed).map_err(too_old)?;
     // The kernel would send all parts of a long append at once, and they would be staged in any order.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
-    let can_bypass = config.capabilities().contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+    let can_bypass = agreed.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
     fs.0.can_bypass.store(can_bypass, Ordering::Relaxed);
-    if !config.capabilities().contains(InitFlags::FUSE_HAS_SYNCFS) {
-        tracing::info!("this kernel does not pass syncfs on to the mount, so only fsync hastens a save");
-    }
     config.set_max_background(MAX_BACKGROUND).expect("any limit but zero is taken");
-    Ok(())
+    Ok(agreed)
+}
+
+/// What follows from the flags that have been `agreed` on. `why_plain` is as in a [connection](super::connection).
+pub(super) fn shortcomings(agreed: InitFlags, why_plain: Option<String>) -> Vec<Finding> {
+    let lost_sync = why_plain.filter(|_| !agreed.contains(InitFlags::FUSE_HAS_SYNCFS));
+    let mixed_reads = (!agreed.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP))
+        .then(|| (Risk::MixedReads, "this kernel cannot map a file that is read past its cache".into()));
+    lost_sync.map(|why| (Risk::LostSync, why)).into_iter().chain(mixed_reads).collect()
 }

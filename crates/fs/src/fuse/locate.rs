@@ -1,6 +1,6 @@
 //! Finds a node from a path in its mount.
 //!
-//! The mount's source is the node's data directory, so the kernel's mount table has the answer and
+//! The mount's source names the node's data directory, so the kernel's mount table has the answer and
 //! the tree needs no marker file. Nothing here calls into the mount, which may be dead or waiting.
 
 use std::ffi::OsString;
@@ -8,7 +8,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::{Component, Path, PathBuf};
 use std::{fs, io};
 
-/// The mount table shows it as the type `fuse.hawser`.
+/// The mount table shows it as the type `fuse.hawser` or `fuseblk.hawser`.
 pub(crate) const SUBTYPE: &str = "hawser";
 
 const MAX_SYMLINKS: usize = 40;
@@ -27,6 +27,14 @@ pub struct Located {
 /// The node whose mount holds `path`, if any. Symbolic links are followed only outside the mount.
 pub fn locate(path: &Path) -> io::Result<Option<Located>> {
     Ok(resolve(&mount_table()?, &std::path::absolute(path)?))
+}
+
+/// A path to `device` that begins with `data_dir`, as `/srv/data/../../dev/loop3`. Both must be canonical.
+///
+/// The source of a `fuseblk` mount has to lead to its device, and the mount table shows it as it was given.
+pub(super) fn source_naming(data_dir: &Path, device: &Path) -> PathBuf {
+    let up = data_dir.components().map(|_| Component::ParentDir).skip(1);
+    data_dir.components().chain(up).chain(device.components().skip(1)).collect()
 }
 
 /// Where `path` leads. It need not exist.
@@ -160,8 +168,11 @@ impl Mounted {
         let device = unescape(fields.next()?);
         let (root, mountpoint) = (unescape(fields.next()?), unescape(fields.next()?));
         let mut fields = fields.skip_while(|field| *field != b"-").skip(1);
-        let ours = fields.next()?.strip_prefix(b"fuse.") == Some(SUBTYPE.as_bytes());
-        Some(Self { device, root, mountpoint, data_dir: fields.next().filter(|_| ours).map(unescape) })
+        let kind = fields.next()?.strip_suffix(SUBTYPE.as_bytes());
+        let source = fields.next().filter(|_| matches!(kind, Some(b"fuse." | b"fuseblk."))).map(unescape);
+        let data_dir =
+            source.map(|it| it.components().take_while(|it| *it != Component::ParentDir).collect());
+        Some(Self { device, root, mountpoint, data_dir })
     }
 }
 
@@ -200,6 +211,14 @@ mod tests {
         for mountpoint in ["/yard/data2", "/yard/tree", "/bound/tree", "/disk/yard", "/yard/data/../a"] {
             assert!(!overlaps(mountpoint), "{mountpoint}");
         }
+    }
+
+    #[test]
+    fn a_mount_on_a_block_device_still_names_its_node() {
+        let source = source_naming("/yard/data".as_ref(), "/dev/loop3".as_ref());
+        assert_eq!(source.to_str(), Some("/yard/data/../../dev/loop3"));
+        let line = format!("4 1 7:3 / /yard/tree rw - fuseblk.hawser {} rw", source.display());
+        assert_eq!(Mounted::parse(line.as_bytes()).unwrap().data_dir, Some("/yard/data".into()));
     }
 
     #[test]

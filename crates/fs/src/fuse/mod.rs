@@ -4,6 +4,7 @@ mod adapter;
 mod annex;
 mod cache;
 mod calls;
+mod connection;
 mod convert;
 mod covered;
 mod detours;
@@ -19,6 +20,7 @@ mod names;
 pub(crate) mod node_ids;
 mod notices;
 mod replies;
+pub(crate) mod risks;
 mod short_reads;
 mod vacated;
 mod watchdog;
@@ -35,10 +37,11 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 use std::{fs, io, thread};
 
-use fuser::{BackgroundSession, Config, INodeNo, MountOption, Session, SessionACL, SessionUnmounter};
+use fuser::{BackgroundSession, Config, INodeNo, MountOption, Session, SessionACL};
 use hawser_site::{Cache, Site};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::mount::UnmountFlags;
+use rustix::process::{getegid, geteuid};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
@@ -46,9 +49,12 @@ use tokio::time::{Instant, sleep};
 use self::adapter::Adapter;
 use self::cache::KernelCache;
 use self::calls::Calls;
+use self::connection::Connection;
 pub use self::covered::Covered;
 pub use self::early::EarlyMount;
+use self::risks::{Risk, Unfit};
 use crate::crew::Crew;
+use crate::gate::Device;
 use crate::locks::directories::DirectoryLocks;
 use crate::samba::long_names::LongNames;
 use crate::{Errno, FileSystem, Gate, editors::editors_file, locate};
@@ -71,6 +77,8 @@ pub struct MountOptions {
     pub early: Option<Arc<EarlyMount>>,
     /// The process that stays root.
     pub gate: Arc<Gate>,
+    /// If the machine has any other, the mount is refused.
+    pub accepted_risks: Vec<Risk>,
 }
 
 /// Why the tree could not be mounted or unmounted.
@@ -92,25 +100,29 @@ pub enum MountError {
         "cannot mount on {0}: {1}; check the directory, and that fuse3 is installed and /dev/fuse can be opened"
     )]
     Mount(PathBuf, io::Error),
+    /// The mount could answer wrongly.
+    #[error(transparent)]
+    Unfit(#[from] Unfit),
     /// The system refused to let go of the mount.
     #[error("cannot unmount {0}: {1}; try `fusermount3 -uz` on it")]
     Unmount(PathBuf, io::Error),
 }
 
-/// A mounted tree. Call [`Mount::unmount`] to end it; dropping it unmounts too, but blocks the thread.
+/// A mounted tree. Call [`Mount::unmount`] to end it.
 pub struct Mount {
     fs: FileSystem,
     cache: Arc<KernelCache>,
     covered: Arc<Covered>,
-    mountpoint: PathBuf,
+    attached: Attached,
     session: BackgroundSession,
-    unmounter: SessionUnmounter,
+    /// It ends only if the gate turns out to be unfit.
+    guarding: tokio::sync::Mutex<tokio::task::JoinHandle<Unfit>>,
     ended: watch::Receiver<bool>,
 }
 
 /// Mounts `site`'s tree, after clearing any mount that a killed node left there.
 pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountError> {
-    let MountOptions { mountpoint, data_dir, early, gate } = options;
+    let MountOptions { mountpoint, data_dir, early, gate, accepted_risks } = options;
     let data_dir = data_dir.canonicalize().map_err(|error| MountError::DataDir(data_dir, error))?;
     let fs = FileSystem::new(site.clone());
     fs.0.links.lock().mountpoint = std::path::absolute(&mountpoint).ok();
@@ -141,11 +153,12 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         })
     });
     let (guarded_sender, guarded) = watch::channel(false);
-    let crew = Arc::new(OnceLock::new());
+    let (crew, agreed) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
     let adapter = Adapter {
         directory_locks: DirectoryLocks::new(fs.clone(), gate.clone()),
         gate: gate.clone(),
         guarded,
+        agreed: agreed.clone(),
         fs: fs.clone(),
         calls: Calls::new(fs.clone(), crew.clone()),
         cache: cache.clone(),
@@ -167,50 +180,93 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
             }
         }
         let failed = |error| MountError::Mount(mountpoint.clone(), error);
+        let mut found = gate.shortcomings().map_err(failed)?;
         let config = config(&data_dir, early.is_some() || may_allow_others());
         let threads = config.n_threads.unwrap_or(1);
-        let (covered, session) = match &early {
-            Some(early) => (
-                early.covered.clone(),
-                early.device().and_then(|device| Session::from_fd(adapter, device, config.acl, config)),
-            ),
+        let covered = match &early {
+            Some(early) => early.covered.clone(),
             None => {
                 clear_dead_mounts(&mountpoint)?;
-                (
-                    Covered::open(&mountpoint).map_err(failed)?.into(),
-                    Session::new(adapter, &mountpoint, &config),
-                )
+                Covered::open(&mountpoint).map_err(failed)?.into()
             }
         };
-        let mut session = session.map_err(failed)?;
+        let own = (early.is_none() && geteuid().is_root())
+            .then(|| Connection::mount(&mountpoint, &data_dir, geteuid().as_raw(), getegid().as_raw()));
+        let own = own.transpose().map_err(failed)?;
+        let (session, device, why_plain) = match own.as_ref().or(early.as_ref().map(|it| &it.connection)) {
+            Some(Connection { queue, device, why_plain }) => {
+                let session =
+                    queue.try_clone().and_then(|it| Session::from_fd(adapter, it, config.acl, config));
+                (session, *device, why_plain.clone())
+            }
+            None => {
+                let session = Session::new(adapter, &mountpoint, &config).map_err(failed)?;
+                let why_plain = Some("the node was not started as root".into());
+                (Ok(session), device_of(&mountpoint).map_err(failed)?, why_plain)
+            }
+        };
+        let attached =
+            Attached { mountpoint: covered.path.clone(), device: early.is_none().then_some(device) };
+        let session = session.map_err(failed)?;
+        found.splice(..0, handshake::shortcomings(*agreed.wait(), why_plain));
+        risks::judge(found, &accepted_risks)?;
         cache.notifier.get_or_init(|| session.notifier());
         drop(crew.set(Crew::new(session.as_fd(), threads).map_err(failed)?));
-        let unmounter = session.unmount_callable();
         let session = session.spawn().map_err(failed)?;
-        if let Ok(device) = device_of(&mountpoint) {
-            fs.0.device.get_or_init(|| device);
-            watchdog::start(device.1);
-            cache.notices.start(gate.clone());
-            tokio::spawn(guard(gate, device, fs.0.can_bypass.load(Ordering::Relaxed), guarded_sender));
-        }
+        fs.0.device.get_or_init(|| device);
+        watchdog::start(device);
+        cache.notices.start(gate.clone());
+        let may_bypass = fs.0.can_bypass.load(Ordering::Relaxed);
+        let guarding = tokio::spawn(guard(gate, device, may_bypass, accepted_risks, guarded_sender)).into();
         let setting =
             early.map_or_else(|| read_ahead_setting(&mountpoint), |early| early.read_ahead_setting());
         if let Err(error) = setting.and_then(|mut setting| setting.write_all(READ_AHEAD_KIB.as_bytes())) {
             tracing::info!(%error, "cannot have the kernel read further ahead; large files will be read more slowly");
         }
-        Ok(Mount { fs, cache, covered, mountpoint, session, unmounter, ended })
+        Ok(Mount { fs, cache, covered, attached, session, guarding, ended })
     });
     mounting.await.expect("mounting does not panic")
 }
 
-async fn guard(gate: Arc<Gate>, device: (u32, u32), may_bypass: bool, done: watch::Sender<bool>) {
-    if let Err(error) = hawser_site::blocking(move || gate.guard(device, may_bypass)).await {
-        tracing::warn!(
-            %error,
-            "cannot use fanotify, so sendfile can miss a save or send zeros during one; start the node as root"
-        );
+/// Lookups wait until it is `done`.
+async fn guard(
+    gate: Arc<Gate>,
+    device: Device,
+    may_bypass: bool,
+    accepted: Vec<Risk>,
+    done: watch::Sender<bool>,
+) -> Unfit {
+    let guarded = hawser_site::blocking(move || gate.guard(device, may_bypass)).await;
+    if let Err(unfit) = risks::judge(Vec::from_iter(guarded.and_then(Result::err)), &accepted) {
+        std::mem::forget(done);
+        return unfit;
     }
     done.send_replace(true);
+    std::future::pending().await
+}
+
+/// Detaches a mount when it is dropped, if that is still in its place.
+struct Attached {
+    mountpoint: PathBuf,
+    /// `None` if it is not for this process to detach.
+    device: Option<Device>,
+}
+
+impl Attached {
+    fn detach(&mut self, how: UnmountFlags) -> Result<(), MountError> {
+        let path = &self.mountpoint;
+        match self.device.take().filter(|device| device_of(path).ok() == Some(*device)) {
+            Some(_) => detach(path, how).map_err(|error| MountError::Unmount(path.clone(), error)),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Drop for Attached {
+    fn drop(&mut self) {
+        // The kernel waits for a `fuseblk` mount's server to agree, and nothing may be serving it.
+        drop(self.detach(UnmountFlags::FORCE))
+    }
 }
 
 impl Mount {
@@ -250,11 +306,18 @@ impl Mount {
 
     /// Detaches the tree, even if programs are using it. What has not been saved by then is lost.
     pub async fn unmount(self) -> Result<(), MountError> {
-        let Self { mountpoint, session, mut unmounter, .. } = self;
-        let detached = spawn_blocking(move || unmounter.unmount()).await;
+        let Self { mut attached, session, ended, .. } = self;
+        // Once it has ended, another mount may have been given its number.
+        attached.device.take_if(|_| *ended.borrow());
+        let detached = spawn_blocking(move || attached.detach(UnmountFlags::empty())).await;
         // The session lasts while any program has a file open, and dropping it waits for that.
         thread::spawn(move || drop(session));
-        detached.expect("detaching does not panic").map_err(|error| MountError::Unmount(mountpoint, error))
+        detached.expect("detaching does not panic")
+    }
+
+    /// Resolves if reads cannot be guarded after all. The node must then stop.
+    pub async fn unfit(&self) -> MountError {
+        (&mut *self.guarding.lock().await).await.expect("guarding does not panic").into()
     }
 
     /// Resolves once somebody else has unmounted the tree.
@@ -270,7 +333,6 @@ fn config(data_dir: &Path, is_shared: bool) -> Config {
         MountOption::Subtype(locate::SUBTYPE.to_owned()),
         MountOption::DefaultPermissions,
         MountOption::NoAtime,
-        // Root at one site must not thereby be root at all of them.
         MountOption::NoSuid,
         MountOption::NoDev,
     ];
@@ -288,10 +350,11 @@ fn config(data_dir: &Path, is_shared: bool) -> Config {
 /// The kernel's 128 KiB keep one processor busy at most. Only root may ask for more.
 fn read_ahead_setting(mountpoint: &Path) -> io::Result<File> {
     let (major, minor) = device_of(mountpoint)?;
-    File::options().write(true).open(format!("/sys/class/bdi/{major}:{minor}/read_ahead_kb"))
+    let kind = if major == 0 { "" } else { "-fuseblk" };
+    File::options().write(true).open(format!("/sys/class/bdi/{major}:{minor}{kind}/read_ahead_kb"))
 }
 
-fn device_of(mountpoint: &Path) -> io::Result<(u32, u32)> {
+fn device_of(mountpoint: &Path) -> io::Result<Device> {
     // Asking the node could wait for a majority.
     let root = rustix::fs::statx(CWD, mountpoint, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
     Ok((root.stx_dev_major, root.stx_dev_minor))
@@ -299,7 +362,7 @@ fn device_of(mountpoint: &Path) -> io::Result<(u32, u32)> {
 
 fn may_allow_others() -> bool {
     let allows = |conf: String| conf.lines().any(|line| line.trim() == "user_allow_other");
-    rustix::process::geteuid().is_root() || fs::read_to_string("/etc/fuse.conf").is_ok_and(allows)
+    geteuid().is_root() || fs::read_to_string("/etc/fuse.conf").is_ok_and(allows)
 }
 
 fn clear_dead_mounts(path: &Path) -> Result<(), MountError> {
@@ -313,14 +376,15 @@ fn clear_dead_mounts(path: &Path) -> Result<(), MountError> {
         }
         // Whoever lets go of a mount last has to free all that the kernel has cached of it, which can take seconds.
         let last = rustix::fs::open(&found.mountpoint, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-        detach(&found.mountpoint).map_err(|error| MountError::Unmount(found.mountpoint, error))?;
+        detach(&found.mountpoint, UnmountFlags::empty())
+            .map_err(|error| MountError::Unmount(found.mountpoint, error))?;
         thread::spawn(move || drop(last));
     }
     Ok(())
 }
 
-fn detach(mountpoint: &Path) -> io::Result<()> {
-    match rustix::mount::unmount(mountpoint, UnmountFlags::DETACH) {
+fn detach(mountpoint: &Path, how: UnmountFlags) -> io::Result<()> {
+    match rustix::mount::unmount(mountpoint, UnmountFlags::DETACH | how) {
         Err(Errno::PERM) => {
             let helper = Command::new("fusermount3").args(["-u", "-z", "--"]).arg(mountpoint).output()?;
             let complaint = || io::Error::other(String::from_utf8_lossy(&helper.stderr).trim().to_owned());

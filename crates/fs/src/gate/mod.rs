@@ -9,6 +9,7 @@ mod copies;
 mod flock_starts;
 pub(crate) mod herald;
 mod known_thread;
+mod powers;
 mod reads;
 pub(crate) mod stand_ins;
 
@@ -37,6 +38,7 @@ use self::stand_ins::StandIns;
 use crate::Errno;
 use crate::callers::inquiry::Inquiry;
 use crate::fuse::errands::{Errand, beneath};
+use crate::fuse::risks::Finding;
 use crate::locks::directories::Permit;
 
 /// The major and minor number of a mount.
@@ -46,7 +48,9 @@ const MAX_MESSAGE_BYTES: usize = 1 << 24;
 
 #[derive(Serialize, Deserialize)]
 enum Request {
-    /// The reply is `Result<(), String>`.
+    /// The reply is `Vec<Finding>`.
+    TryPowers,
+    /// The reply is `Result<(), Finding>`.
     Guard {
         device: Device,
         may_bypass: bool,
@@ -110,9 +114,14 @@ impl Gate {
         self.ask(&Request::Ping { asks_mount }) == Some(true)
     }
 
-    /// On return it guards every file that is opened on the mount, whose device this is. It blocks.
-    pub(crate) fn guard(&self, device: Device, may_bypass: bool) -> Result<(), String> {
-        self.ask(&Request::Guard { device, may_bypass }).unwrap_or_else(|| Err("the gate has ended".into()))
+    /// What it cannot do on this machine. It blocks.
+    pub(crate) fn shortcomings(&self) -> io::Result<Vec<Finding>> {
+        self.ask(&Request::TryPowers).ok_or_else(|| io::Error::other("the gate has ended"))
+    }
+
+    /// On return it guards every file that is opened on the mount, whose device this is. `None` if it has ended. It blocks.
+    pub(crate) fn guard(&self, device: Device, may_bypass: bool) -> Option<Result<(), Finding>> {
+        self.ask(&Request::Guard { device, may_bypass })
     }
 
     /// It blocks.
@@ -190,11 +199,12 @@ impl Duties {
     fn answer(&self, request: Request) -> Vec<u8> {
         let herald = || self.herald.get_or_init(|| KnownThread::start("herald")).as_ref();
         match request {
+            Request::TryPowers => codec::encode(&powers::shortcomings()),
             Request::Guard { device, may_bypass } => {
                 self.device.get_or_init(|| device);
                 let guarding =
                     reads::guard(&self.mountpoint, device, may_bypass).map(|it| _ = self.reads.set(it));
-                codec::encode(&guarding.map_err(|error| error.to_string()))
+                codec::encode(&guarding.map_err(|error| powers::unguarded(&error)))
             }
             Request::Inquire(inquiry) => inquiry.answer(),
             Request::Run(errand) => {

@@ -71,16 +71,21 @@ pub(super) fn guard(mountpoint: &Path, device: Device, may_bypass: bool) -> io::
     if !is_on(&path, device) {
         return Err(io::Error::other(format!("{} is no longer the mount", mountpoint.display())));
     }
-    let how = InitFlags::FAN_CLASS_CONTENT
-        | InitFlags::FAN_NONBLOCK
-        | InitFlags::FAN_REPORT_TID
-        | InitFlags::FAN_UNLIMITED_QUEUE;
-    let stopped = Fanotify::init(how, EventFFlags::O_RDONLY | EventFFlags::O_LARGEFILE)?;
+    let stopped = listen()?;
     let whole = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM;
     stopped.mark(whole, MaskFlags::FAN_ACCESS_PERM, CWD, Some(&path))?;
     let (crew, (turn, spare_threads, being_taken)) = (Crew::new(stopped.as_fd(), 0)?, Default::default());
     let reads = Arc::new(Reads { device, stopped, may_bypass, turn, crew, spare_threads, being_taken });
     reads.add_thread().map(|()| reads)
+}
+
+/// A listener that may stop reads, and stops none yet.
+pub(super) fn listen() -> io::Result<Fanotify> {
+    let how = InitFlags::FAN_CLASS_CONTENT
+        | InitFlags::FAN_NONBLOCK
+        | InitFlags::FAN_REPORT_TID
+        | InitFlags::FAN_UNLIMITED_QUEUE;
+    Ok(Fanotify::init(how, EventFFlags::O_RDONLY | EventFFlags::O_LARGEFILE)?)
 }
 
 impl Reads {
@@ -258,7 +263,7 @@ fn drop_mapped_pages(file: BorrowedFd) {
 }
 
 /// A duplicate of another process's descriptor. The node ignores the gate's close of it.
-fn borrow(pid: i32, descriptor: i32) -> Result<OwnedFd, Errno> {
+pub(super) fn borrow(pid: i32, descriptor: i32) -> Result<OwnedFd, Errno> {
     let process = pidfd_open(Pid::from_raw(pid).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
     pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())
 }

@@ -97,7 +97,7 @@ fn a_stop_saves_mapped_pages_and_syncfs_saves_the_rest() {
     let mut program = Program::start(lab.mount("vessel"));
     program.run("log = open('log', 'ab', buffering=0); log.write(b' and more')");
     sh(lab.mount("vessel"), "sync --file-system .");
-    if !fs::read_to_string(lab.log("vessel")).unwrap().contains("does not pass syncfs on") {
+    if !fs::read_to_string(lab.log("vessel")).unwrap().contains("lost-sync") {
         lab.restart("vessel").unwrap();
         assert_eq!(sh(lab.mount("vessel"), "cat log"), "whole\nhalf and more");
     }

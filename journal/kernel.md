@@ -1,0 +1,73 @@
+# What the kernel does not tell the node
+
+Linux answers some calls on a FUSE mount by itself. Each such call was a known issue, with a line in the manual and a node that served regardless.
+Everything here was run on Linux 7.3. Older kernels were stand-ins, and what is said of them comes from their source.
+
+## Sync
+
+`fuse_sync_fs` sends a request only if the connection's `sync_fs` is set. That is so for virtiofs, for `fuseblk` from 6.18 (d3906d8f3cee), and for a privileged server
+that asks for `FUSE_HAS_SYNCFS`, which 7.3 does not have yet.
+
+| Option | Outcome |
+|---|---|
+| Keep a dirty page, and answer its write-back late | [Failed](bugs/syncfs-saves-nothing.md): the kernel does not wait for it |
+| Keep a dirty inode, whose write-back is a request that is waited for | Not built: we found no way to dirty one without the write-back cache |
+| Save each write before it returns | Not built. It is right on every kernel, but each write would cost a save, and `O_DSYNC` already offers that |
+| `fuseblk` on an empty loop device | Taken, from 6.18. Earlier it gains nothing, and each last `close` would wait for the node (26e5c67deb2e) |
+
+What the new type changes:
+
+- **The source** must lead to the device, and commands find a node by it. A link in the data directory would need room on a full disk, and root's write where a user owns the directory.
+  `DATA/../../dev/loopN` needs no file, and the mount table shows it as it was given.
+- **The device** is backed by an empty `memfd`, and clears itself with the mount. The kernel makes more on demand. Two nodes can be offered the same one, and the loser asks again.
+  An unbound device would do for the mount, but the kernel would go on offering it to others.
+- **Numbers.** The mount has major 7. The watchdog's switch, the read-ahead setting and the search for dead files all assumed 0.
+- **Unmounting** waits for the server to answer `DESTROY`. So a node that refuses to start unmounts by force. A dead node's mount waits for nobody.
+- **A container that is killed whole.** If the node is the last to die there, it unmounts before its descriptors are closed, and waited for its own answer for ever.
+  It now holds a descriptor for the namespace, which puts the two in order (`killed-container-never-ends`).
+- **The machine's `sync`** now waits for a paused node, as it does for a silent NFS server.
+
+Ends `syncfs-saves-nothing`.
+
+## Refusing a machine
+
+`serve` finds four risks, and starts only if each has been accepted by name. The kernel's come from the mount's handshake. The gate tries out its own powers, since it has those
+with which the node was started. If it fails to guard the mount later, the node stops, where it used to log a warning.
+
+A lone node is refused too. It loses a `sync`, shows a refused write, and without `CAP_SYS_PTRACE` appends a write that has `RWF_NOAPPEND`. And a neighbour can join it at any time.
+The package accepts nothing by itself, since the administrator would then never learn of the risk. The lab accepts all.
+
+This ends K36, the rest of K52, and the parts of K37, K50 and `hidden-append-by-flag-is-misplaced` that came from an old kernel or missing privileges.
+
+### When `/proc` says nothing
+
+| Question | Answer if it is absent | Safe? |
+|---|---|---|
+| Has the program read the file, mapped it or read a link? Where does its output go? | It has no proof of reading | Yes: a copy or a record |
+| Will more of this append follow? | It may | Yes: a wait |
+| Is the lookup of another spelling for a move? | It may be | Yes |
+| Does the open have `O_CREAT`, in a guarded folder? | It may, so it is not refused | Yes: a conflict |
+| Is the caller being killed? | No | Yes: a wait |
+| Is it a script that opens this directory? | No | **No** |
+| Has the write `RWF_APPEND` or `RWF_NOAPPEND`? Does the rename change only the case? Which descriptor does the copy read? | No; no; none | **No**, and neither answer is. `hidden-programs` |
+| Has this orphan inherited a lock that is lost? | No | **No**, but "yes" would stop every program. `hidden-programs` |
+| Has it mapped the file for writing? | Not until a page is written back | **No**: other nodes learn of the mapping late. `hidden-programs` |
+| Which size has the kernel, before 6.6? | The file's | **No.** `mixed-reads` |
+
+A caller from outside the node's PID namespace is hidden from a node that has every power. That is not refused: nothing at the start tells a container whose programs are all inside
+from one whose mount the host will use. Refusing each open by such a caller would be exact, and was not built, since it ends every use of such a mount to spare a few rare calls.
+
+## What no file system in user space can do
+
+Each argument is for FUSE as it is. A kernel module, or a BPF program in the security hooks, sees more; neither was tried.
+
+- **`RWF_APPEND` through `io_uring`.** A file has 0 bytes. In one history a program appends a record by the flag, and in the other it writes it at offset 0. Another node then saves a record of its own.
+  The two requests [are the same in every byte](bugs/hidden-append-by-flag-is-misplaced.md), and the thread is in no call that has the flag. The first must move, and the second must not.
+  To refuse both would refuse every `io_uring` write at a file's end. So the node keeps both versions, and lists the conflict.
+- **`splice` through `io_uring`.** The gate is told of it as it is of a plain read, and a registered file has no descriptor on which to set `O_DIRECT`. To refuse it is to refuse all reads through a ring.
+  The cure is the kernel's: a patch of May 2026 has `splice` bypass the cache for handles like ours. Setting the flag on all of the process's descriptors would cover some programs on older kernels, and was not built.
+- **A lock on a directory.** FUSE has no `flock` for directories, and `fanotify` no event for it. In one history a program opens a directory and syncs it. In the other it opens it and calls `flock` with `LOCK_NB`.
+  The node sees the same open, and nothing more before the kernel has answered. If another node has the directory open and is silent, the first history must not wait (P12), and the second must
+  be refused exactly if that node has the lock, which only it knows. Letting [every open wait](bugs/programs-directory-lock-holds-on-one-node.md), or failing every `LOCK_NB` on a free lock, only moves the broken promise.
+- **A kernel that sends no `syncfs`.** A program that writes and syncs, and one that only writes, make the same requests. To be right for the first, the node must save each write of the second before it returns.
+  That is possible, so this is a choice and not a limit: such a kernel is refused.
