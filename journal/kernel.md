@@ -57,6 +57,13 @@ This ends K36, the rest of K52, and the parts of K37, K50 and `hidden-append-by-
 A caller from outside the node's PID namespace is hidden from a node that has every power. That is not refused: nothing at the start tells a container whose programs are all inside
 from one whose mount the host will use. Refusing each open by such a caller would be exact, and was not built, since it ends every use of such a mount to spare a few rare calls.
 
+## A copy that cannot be made again
+
+The gate restarts a `copy_file_range` that has met a file's old end. Under a debugger and off x86-64 it cannot, and let the call say that the file had ended. It now refuses that call.
+To refuse those processors would have shut out every ARM machine for one call in a rare moment. A 32-bit program's calls are now known by their own numbers.
+
+Ends K50 (`traced-copy-stops-at-old-end`). Only x86-64 was run.
+
 ## What no file system in user space can do
 
 Each argument is for FUSE as it is. A kernel module, or a BPF program in the security hooks, sees more; neither was tried.

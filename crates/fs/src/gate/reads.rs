@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags, StatxFlags, fadvise, fcntl_getfl, fcntl_setfl, statx};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
-use super::copies::{offset_of_copy, repeat_if_empty};
+use super::copies::{native, offset_of_copy, repeat_if_empty};
 use super::{Device, alarm, identity};
 use crate::Errno;
 use crate::callers::process::Process;
@@ -148,7 +148,7 @@ impl Reads {
                 // Failing that, the call has the kernel's pages.
                 let _ = bypass_cache(source.as_fd());
             }
-            if call.number == libc::SYS_copy_file_range {
+            if native(call.number) == libc::SYS_copy_file_range {
                 copies_from = offset_of_copy(call, source.as_fd());
             }
         }
@@ -158,7 +158,9 @@ impl Reads {
         match (copies_from, size_before, cached_size(file)) {
             (Some(offset), Ok(before), Ok(now)) if (before..now).contains(&offset) => {
                 // It fails if a debugger has the thread.
-                let _ = repeat_if_empty(caller, || respond(Response::FAN_ALLOW));
+                let _ = repeat_if_empty(caller, |is_repeatable| {
+                    respond(if is_repeatable { Response::FAN_ALLOW } else { Response::FAN_DENY })
+                });
             }
             _ => respond(Response::FAN_ALLOW),
         }
@@ -194,7 +196,7 @@ impl Reads {
 
 /// The descriptor that a call of `thread` copies from, if that is for `file`.
 fn source_of(thread: u32, call: SystemCall, file: BorrowedFd) -> Option<OwnedFd> {
-    let descriptor = match call.number {
+    let descriptor = match native(call.number) {
         libc::SYS_sendfile => call.arguments[1],
         libc::SYS_splice | libc::SYS_copy_file_range => call.arguments[0],
         _ => return None,
