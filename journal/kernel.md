@@ -64,6 +64,17 @@ To refuse those processors would have shut out every ARM machine for one call in
 
 Ends K50 (`traced-copy-stops-at-old-end`). Only x86-64 was run.
 
+## A store into bytes that have just been appended
+
+K19 was thought to be rare, and to need zeros. A worker that reads each record as it arrives and clears its flag through a mapping lost 97 stores of 100.
+A `read` goes past the cache, so it showed the record while the kernel still had the old size. The refresh then had the dirty page written back as far as that size, and dropped.
+
+The plan was to drop the last page before the kernel learns a greater size. The node did that already, and that is the very step that loses the store.
+Instead, a `read` or a seek in a file that may be mapped for writing now waits for the refresh, as `stat` always has. A program can then learn of new bytes only once a store into them is safe.
+One that stores there earlier is storing beyond the file's end, which no file system keeps.
+
+Ends K19 (`mapping-drops-store-into-appended-bytes`). A program that hears of the append from the other node is covered by that save's wait for the refresh, which lasts 0.2 s at most.
+
 ## What no file system in user space can do
 
 Each argument is for FUSE as it is. A kernel module, or a BPF program in the security hooks, sees more; neither was tried.

@@ -8,4 +8,4 @@ with zeros from the old end on. The page's [twin](mapping-undoes-another-nodes-w
 **Test.** `tests/defects/saves/mapping-undoes-appends.sh` lost nothing in 90 runs of its story. `mappings::zeros_that_the_kernel_puts_beyond_an_old_end_are_no_store` was written with the fix, and plays the trace.
 **Cost.** A store of zeros into bytes that were appended since the page's last write-back is not saved, if it comes in the moment before the kernel drops that page.
 **Review.** Run: zeros were stored on purpose into bytes that the same node or another had just added, by append or `pwrite`, with the page clean or dirty (64 cases). Then a mapping cleared part of each
-record while three nodes appended (270 records). No store and no record was lost. The moment that the cost names was not hit.
+record while three nodes appended (270 records). No store and no record was lost. The moment that the cost names was not hit. It [was later, and is mended](../kernel.md#a-store-into-bytes-that-have-just-been-appended).

@@ -321,8 +321,8 @@ impl fuser::Filesystem for Adapter {
             return self.seek_in_annex(id, offset, whence, reply);
         }
         let seek = if whence == Whence::Data { Seek::Data } else { Seek::Hole };
-        let fs = self.fs.clone();
-        let work = async move { fs.seek(HandleId(fh.0), offset, seek).await };
+        let (fs, cache) = (self.fs.clone(), self.cache.clone());
+        let work = async move { cache.once_storable(ino(id), fs.seek(HandleId(fh.0), offset, seek)).await };
         self.run(req, Query, work, reply, move |reply, found| reply.offset(found))
     }
 

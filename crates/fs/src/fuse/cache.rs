@@ -132,6 +132,17 @@ impl KernelCache {
         }
     }
 
+    /// Holds back an `answer` that may tell a program of new bytes, until a store into them through a mapping would be saved.
+    /// The kernel writes a page back only as far as the size that it has, and takes the rest for zeros.
+    pub async fn once_storable<T>(&self, ino: Ino, answer: impl Future<Output = T>) -> T {
+        let answer = answer.await;
+        let file = self.fs.0.files.get(ino).filter(|file| file.has_pages.load(Relaxed));
+        if file.is_some_and(|file| self.fs.may_be_mapped(&file)) {
+            self.up_to_date(ino).await;
+        }
+        answer
+    }
+
     /// The answer to a refresh's lookup. The kernel drops the pages on seeing a new time, and asks again before it
     /// shows that to anybody. But it takes the new size first.
     pub async fn answer_refresh(&self, ino: Ino) -> Result<Metadata> {

@@ -103,10 +103,11 @@ impl Adapter {
             return reply.fail(Errno::ACCESS);
         }
         let (fs, handle, caller) = (self.fs.clone(), HandleId(fh.0), caller(req));
+        let cache = self.cache.clone();
         // The kernel names an owner only for a read or write that bypasses its cache.
         let work = async move {
             match owner {
-                Some(_) => fs.read(handle, offset, size as usize).await,
+                Some(_) => cache.once_storable(ino(id), fs.read(handle, offset, size as usize)).await,
                 None => fs.read_pages_for(caller, handle, offset, size as usize).await,
             }
         };
