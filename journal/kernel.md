@@ -48,7 +48,7 @@ This ends K36, the rest of K52, and the parts of K37, K50 and `hidden-append-by-
 | Is the lookup of another spelling for a move? | It may be | Yes |
 | Does the open have `O_CREAT`, in a guarded folder? | It may, so it is not refused | Yes: a conflict |
 | Is the caller being killed? | No | Yes: a wait |
-| Is it a script that opens this directory? | No | **No** |
+| Is it a script that opens this directory? | It may be | Yes: a wait. It was taken for none (`hidden-scripts-directory-lock-holds-on-one-node`) |
 | Has the write `RWF_APPEND` or `RWF_NOAPPEND`? Does the rename change only the case? Which descriptor does the copy read? | No; no; none | **No**, and neither answer is. `hidden-programs` |
 | Has this orphan inherited a lock that is lost? | No | **No**, but "yes" would stop every program. `hidden-programs` |
 | Has it mapped the file for writing? | Not until a page is written back | **No**: other nodes learn of the mapping late. `hidden-programs` |

@@ -65,11 +65,11 @@ impl DirectoryLocks {
         Arc::new(Self { fs, gate, keepers: Mutex::default() })
     }
 
-    /// If the caller is a script, it can from now on take no lock that conflicts with another node's. [`Self::released`] must follow.
+    /// If the caller is a script, or is hidden and so may be one, it can from now on take no lock that conflicts with another node's. [`Self::released`] must follow.
     pub async fn opened(self: &Arc<Self>, caller: Caller, dir: Ino, handle: HandleId) {
         let (shared, inquiry) = (self.fs.0.clone(), Inquiry::IsShellOrFlock { thread: caller.thread });
         let is_gate = self.gate.has_thread(caller.thread);
-        if !is_gate && hawser_site::blocking(move || shared.inquire(inquiry)).await != Some(true) {
+        if !is_gate && hawser_site::blocking(move || shared.inquire(inquiry)).await == Some(false) {
             return;
         }
         let script = (!is_gate).then(|| Program::of(caller.uid, self.fs.0.threads.process_of(caller.thread)));
