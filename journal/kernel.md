@@ -75,6 +75,21 @@ One that stores there earlier is storing beyond the file's end, which no file sy
 
 Ends K19 (`mapping-drops-store-into-appended-bytes`). A program that hears of the append from the other node is covered by that save's wait for the refresh, which lasts 0.2 s at most.
 
+## Mappings on a node that stands still
+
+While the kernel has pages, the node tells the gate every 50 ms of which files. After 150 ms of silence the gate's *sentry* has them dropped. A save waits 300 ms for a silent node.
+
+| Option | Outcome |
+|---|---|
+| Search `/proc` for descriptors, as after a node's death | Too slow for 150 ms, and it misses a mapping whose descriptor is closed |
+| The gate holds each mapped file open | Not built: its lookup drops pages, and so waits for the very read that it should precede |
+| The gate borrows the node's descriptor for `/dev/fuse`, and sends the kernel's own message | Taken. It can wait for a dirty page, so the gate aborts the connection when the node ends |
+
+That message makes the kernel discard answers that are on their way, which once [lost a line](bugs/paused-node-overwrites-saved-line.md). But each answer with a size now follows a refresh, and root can always make one.
+So files that are open for writing are dropped too, also by a node that is cut off. `paused-node-keeps-its-pages` has both.
+
+This narrows `paused-node-maps-old-version`, and does not end it. The sentry can be late. It stops at a file's first dirty page, which only the node can take. A node that dies is not paused first, so its descriptor is gone.
+
 ## What no file system in user space can do
 
 Each argument is for FUSE as it is. A kernel module, or a BPF program in the security hooks, sees more; neither was tried.
@@ -87,5 +102,7 @@ Each argument is for FUSE as it is. A kernel module, or a BPF program in the sec
 - **A lock on a directory.** FUSE has no `flock` for directories, and `fanotify` no event for it. In one history a program opens a directory and syncs it. In the other it opens it and calls `flock` with `LOCK_NB`.
   The node sees the same open, and nothing more before the kernel has answered. If another node has the directory open and is silent, the first history must not wait (P12), and the second must
   be refused exactly if that node has the lock, which only it knows. Letting [every open wait](bugs/programs-directory-lock-holds-on-one-node.md), or failing every `LOCK_NB` on a free lock, only moves the broken promise.
+- **A mapping on a machine that is paused.** In one history a machine is dead, and in the other it is paused. Its neighbours see the same silence, and in the first their save must return (P12). So it returns in the second too.
+  When that machine resumes, a program's next instruction can be a load from a page that is mapped, before any other code has run. Only refusing `mmap` would prevent it, and with it every program that runs from the mount.
 - **A kernel that sends no `syncfs`.** A program that writes and syncs, and one that only writes, make the same requests. To be right for the first, the node must save each write of the second before it returns.
   That is possible, so this is a choice and not a limit: such a kernel is refused.

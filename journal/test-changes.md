@@ -654,3 +654,4 @@ The same reader judged the new control of `retiring-drops-version-of-absent-auth
 | `syncfs-saves-nothing` | Unchanged from Linux 6.18. On an older kernel it demands that the node has found the risk | Awaits a verdict |
 | `older-kernel-reads-zeros` | It let a refusal pass. It now accepts the risk, and always plays its story | Awaits a verdict |
 | `a_stop_saves_mapped_pages_and_syncfs_saves_the_rest` | It knows a kernel that sends no `syncfs` by the log's new words | Awaits a verdict |
+| `paused-node-maps-old-version` | Split. It now pauses the gate too, with the same verdict, and is still a known failure. `paused-node-keeps-its-pages` pauses the node alone, and waits for the pages to go, since how soon they do is a matter of speed | Awaits a verdict |

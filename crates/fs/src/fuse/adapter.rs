@@ -25,6 +25,7 @@ use super::convert::{self, bytes, caller, errno};
 use super::detours::DetourLinks;
 use super::handshake;
 use super::node_ids::{Directories, ino};
+use super::pulse::Pulse;
 use super::replies::{Reply, attributes, done};
 use crate::locks::directories::DirectoryLocks;
 use crate::samba::long_names::LongNames;
@@ -42,6 +43,7 @@ pub(super) struct Adapter {
     pub directory_locks: Arc<DirectoryLocks>,
     pub ended: watch::Sender<bool>,
     pub gate: Arc<Gate>,
+    pub pulse: Arc<Pulse>,
     /// The gate has been put up, or cannot be.
     pub guarded: watch::Receiver<bool>,
     /// What the kernel has offered, as far as the node wants it.

@@ -33,6 +33,7 @@ use super::errands::Errand;
 use super::moves::Mover;
 use super::node_ids::{Directories, REMEMBERED_THREADS};
 use super::notices::Notices;
+use super::pulse::outdatable;
 use super::vacated::Vacated;
 use crate::file_system::now;
 use crate::open::file::OpenFile;
@@ -307,17 +308,18 @@ impl Cache for KernelCache {
         self.fs.0.files.all().iter().any(|file| file.has_pages.load(Relaxed))
     }
 
-    /// The next read of a mapping then waits, like any other. No lookup can be made now, so it takes the message,
-    /// and that is safe only for a file which nobody here can write at a size that is out of date.
+    /// The next read of a mapping then waits, like any other. No lookup can be made now, so it takes the message. That discards
+    /// the answers that are waiting, so a file that is open for writing gets it only if root will look it up afterwards.
     fn lost_touch(&self) {
         let Some(notifier) = self.notifier.get().filter(|_| self.fs.has_neighbours()) else { return };
-        let written = self.fs.0.handles.those(|handle| handle.may_write());
+        let has_root = self.mover.gate.is_some() || rustix::process::geteuid().is_root();
+        let written = self.fs.0.handles.those(|handle| !has_root && handle.may_write());
         let written = BTreeSet::from_iter(written.iter().map(|handle| handle.file.ino));
-        let mut files = self.fs.0.files.all();
-        files.retain(|file| file.has_pages.load(Relaxed) && !written.contains(&file.ino));
+        let mut files = outdatable(&self.fs);
+        files.retain(|file| !written.contains(file));
         // The message waits for any page that is being read, and so for the majority. It must not hold a thread of the runtime.
         for share in files.chunks(files.len().div_ceil(DROPPING_THREADS).max(1)) {
-            let (ids, notifier) = (Vec::from_iter(share.iter().map(|file| file.ino.0)), notifier.clone());
+            let (ids, notifier) = (Vec::from_iter(share.iter().map(|file| file.0)), notifier.clone());
             let drop_all = move || ids.into_iter().for_each(|id| _ = notifier.inval_inode(INodeNo(id), 0, 0));
             if let Err(error) = thread::Builder::new().spawn(drop_all) {
                 tracing::warn!(%error, "cannot have the kernel drop the pages of mappings");

@@ -103,12 +103,16 @@ impl Adapter {
             return reply.fail(Errno::ACCESS);
         }
         let (fs, handle, caller) = (self.fs.clone(), HandleId(fh.0), caller(req));
-        let cache = self.cache.clone();
+        let (cache, pulse) = (self.cache.clone(), self.pulse.clone());
         // The kernel names an owner only for a read or write that bypasses its cache.
         let work = async move {
             match owner {
                 Some(_) => cache.once_storable(ino(id), fs.read(handle, offset, size as usize)).await,
-                None => fs.read_pages_for(caller, handle, offset, size as usize).await,
+                None => {
+                    let pages = fs.read_pages_for(caller, handle, offset, size as usize).await;
+                    pulse.before_paging(ino(id)).await;
+                    pages
+                }
             }
         };
         let nature = if owner.is_some() { Query } else { Paging };

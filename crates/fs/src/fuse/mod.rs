@@ -4,7 +4,7 @@ mod adapter;
 mod annex;
 mod cache;
 mod calls;
-mod connection;
+pub(crate) mod connection;
 mod convert;
 mod covered;
 mod detours;
@@ -19,17 +19,18 @@ mod moves;
 mod names;
 pub(crate) mod node_ids;
 mod notices;
+pub(crate) mod pulse;
 mod replies;
 pub(crate) mod risks;
 mod short_reads;
 mod vacated;
-mod watchdog;
+pub(crate) mod watchdog;
 mod xattrs;
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::Ordering;
@@ -52,6 +53,7 @@ use self::calls::Calls;
 use self::connection::Connection;
 pub use self::covered::Covered;
 pub use self::early::EarlyMount;
+use self::pulse::Pulse;
 use self::risks::{Risk, Unfit};
 use crate::crew::Crew;
 use crate::gate::Device;
@@ -158,6 +160,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         directory_locks: DirectoryLocks::new(fs.clone(), gate.clone()),
         gate: gate.clone(),
         guarded,
+        pulse: Pulse::start(fs.clone(), gate.clone()),
         agreed: agreed.clone(),
         fs: fs.clone(),
         calls: Calls::new(fs.clone(), crew.clone()),
@@ -212,6 +215,9 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         risks::judge(found, &accepted_risks)?;
         cache.notifier.get_or_init(|| session.notifier());
         drop(crew.set(Crew::new(session.as_fd(), threads).map_err(failed)?));
+        if let Some(Err(error)) = gate.start_sentry(device, session.as_fd().as_raw_fd()) {
+            tracing::warn!(error, "while this node is paused, its mappings will miss other nodes' saves");
+        }
         let session = session.spawn().map_err(failed)?;
         fs.0.device.get_or_init(|| device);
         watchdog::start(device);

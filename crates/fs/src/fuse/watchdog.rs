@@ -10,7 +10,8 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::thread;
 
-use rustix::fs::{Mode, OFlags, openat};
+use nix::unistd::setfsuid;
+use rustix::fs::{Mode, OFlags, fstat, open, openat};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 use rustix::process::{Signal, set_parent_process_death_signal};
 
@@ -43,14 +44,20 @@ fn watch(device: Device) -> io::Result<()> {
 }
 
 /// The file that aborts the connection when it is written to.
-fn abort_switch((major, minor): Device) -> io::Result<File> {
+pub(crate) fn abort_switch((major, minor): Device) -> io::Result<File> {
     // A connection goes by the device's number as the kernel has it inside.
-    let path = format!("{}/abort", major << 20 | minor);
-    File::options().write(true).open(format!("/sys/fs/fuse/connections/{path}")).or_else(|_| {
-        // Where nobody has mounted that file system, root can have it without a mount point.
-        let control = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
-        fsconfig_create(&control)?;
-        let top = fsmount(&control, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
-        Ok(openat(top, path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?.into())
-    })
+    let (name, flags) = ((major << 20 | minor).to_string(), OFlags::PATH | OFlags::CLOEXEC);
+    let connection =
+        open(format!("/sys/fs/fuse/connections/{name}"), flags, Mode::empty()).or_else(|_| {
+            // Where nobody has mounted that file system, root can have it without a mount point.
+            let control = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
+            fsconfig_create(&control)?;
+            let top = fsmount(&control, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
+            openat(top, name, flags, Mode::empty())
+        })?;
+    // It is the node's user's, and the service's gate may not override rights. This is for this thread alone.
+    let own = setfsuid(fstat(&connection)?.st_uid.into());
+    let switch = openat(connection, "abort", OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty());
+    setfsuid(own);
+    Ok(switch?.into())
 }

@@ -2,7 +2,7 @@
 //!
 //! It [stops the reads](reads) that the kernel would answer by itself. And for a node that has given up root, it
 //! answers [inquiries](Inquiry) about the programs that use the mount, and runs the [errands](Errand) that the node's user may not.
-//! It also has the [herald], and the [stand-ins](stand_ins) for other nodes' locks.
+//! It also has the [herald], the [sentry], and the [stand-ins](stand_ins) for other nodes' locks.
 
 mod alarm;
 mod copies;
@@ -11,6 +11,7 @@ pub(crate) mod herald;
 mod known_thread;
 mod powers;
 mod reads;
+pub(crate) mod sentry;
 pub(crate) mod stand_ins;
 
 use std::collections::HashMap;
@@ -34,6 +35,7 @@ use tokio::sync::watch;
 use self::herald::News;
 use self::known_thread::KnownThread;
 use self::reads::Reads;
+use self::sentry::{Beat, Sentry};
 use self::stand_ins::StandIns;
 use crate::Errno;
 use crate::callers::inquiry::Inquiry;
@@ -55,6 +57,12 @@ enum Request {
         device: Device,
         may_bypass: bool,
     },
+    /// The reply is `Result<(), String>`.
+    StartSentry {
+        device: Device,
+        queue: i32,
+    },
+    Beat(Beat),
     Inquire(Inquiry),
     /// The reply is `Result<bool, i32>`, with an error number.
     Run(Errand),
@@ -124,6 +132,16 @@ impl Gate {
         self.ask(&Request::Guard { device, may_bypass })
     }
 
+    /// See [`Sentry::start`]. It blocks.
+    pub(crate) fn start_sentry(&self, device: Device, queue: i32) -> Option<Result<(), String>> {
+        self.ask(&Request::StartSentry { device, queue })
+    }
+
+    /// It blocks.
+    pub(crate) fn beat(&self, beat: Beat) {
+        self.ask::<()>(&Request::Beat(beat));
+    }
+
     /// It blocks.
     pub(crate) fn inquire<T: DeserializeOwned>(&self, inquiry: Inquiry) -> Option<T> {
         self.ask(&Request::Inquire(inquiry))?
@@ -182,6 +200,7 @@ pub fn keep_gate(mountpoint: &Path) -> io::Result<()> {
             answer()
         }
     }
+    duties.sentry.get().inspect(|sentry| sentry.end_waits());
     duties.reads.get().map_or(Ok(()), |reads| reads.drop_all_pages())
 }
 
@@ -191,6 +210,7 @@ struct Duties {
     mountpoint: PathBuf,
     device: OnceLock<Device>,
     reads: OnceLock<Arc<Reads>>,
+    sentry: OnceLock<Sentry>,
     stand_ins: StandIns,
     herald: OnceLock<Option<KnownThread>>,
 }
@@ -205,6 +225,16 @@ impl Duties {
                 let guarding =
                     reads::guard(&self.mountpoint, device, may_bypass).map(|it| _ = self.reads.set(it));
                 codec::encode(&guarding.map_err(|error| powers::unguarded(&error)))
+            }
+            Request::StartSentry { device, queue } => {
+                let started = Sentry::start(device, queue).map(|it| _ = self.sentry.set(it));
+                codec::encode(&started.map_err(|error| error.to_string()))
+            }
+            Request::Beat(beat) => {
+                if let Some(sentry) = self.sentry.get() {
+                    sentry.hear(beat)
+                }
+                codec::encode(&())
             }
             Request::Inquire(inquiry) => inquiry.answer(),
             Request::Run(errand) => {
