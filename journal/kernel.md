@@ -70,7 +70,7 @@ K19 was thought to be rare, and to need zeros. A worker that reads each record a
 A `read` goes past the cache, so it showed the record while the kernel still had the old size. The refresh then had the dirty page written back as far as that size, and dropped.
 
 The plan was to drop the last page before the kernel learns a greater size. The node did that already, and that is the very step that loses the store.
-Instead, a `read` or a seek in a file that may be mapped for writing now waits for the refresh, as `stat` always has. A program can then learn of new bytes only once a store into them is safe.
+Instead, a `read` or a seek in a file that may be mapped for writing now waits for the refresh on a site of several nodes, as `stat` always has. A program can then learn of new bytes only once a store into them is safe.
 One that stores there earlier is storing beyond the file's end, which no file system keeps.
 
 Ends K19 (`mapping-drops-store-into-appended-bytes`). A program that hears of the append from the other node is covered by that save's wait for the refresh, which lasts 0.2 s at most.

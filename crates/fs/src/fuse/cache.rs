@@ -138,7 +138,7 @@ impl KernelCache {
     pub async fn once_storable<T>(&self, ino: Ino, answer: impl Future<Output = T>) -> T {
         let answer = answer.await;
         let file = self.fs.0.files.get(ino).filter(|file| file.has_pages.load(Relaxed));
-        if file.is_some_and(|file| self.fs.may_be_mapped(&file)) {
+        if file.is_some_and(|file| self.fs.has_neighbours() && self.fs.may_be_mapped(&file)) {
             self.up_to_date(ino).await;
         }
         answer
