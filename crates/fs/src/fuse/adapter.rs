@@ -3,14 +3,14 @@
 use std::ffi::OsStr;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use fuser::{
-    FallocateFlags, FileHandle, FileType, INodeNo, KernelConfig, LockOwner, LockType, Mode, OpenFlags, Owner,
-    RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock,
-    ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId, SecurityContext, SetAttr,
-    Whence, WriteFlags, XattrFlags,
+    FallocateFlags, FileHandle, FileType, INodeNo, InitFlags, KernelConfig, LockOwner, LockType, Mode,
+    OpenFlags, Owner, RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
+    ReplyLock, ReplyLseek, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr, Request, RequestId,
+    SecurityContext, SetAttr, Whence, WriteFlags, XattrFlags,
 };
 use hawser_model::{Body, MAX_NAME_BYTES};
 use hawser_site::Family;
@@ -26,6 +26,7 @@ use super::convert::{self, bytes, caller, errno};
 use super::detours::DetourLinks;
 use super::handshake;
 use super::node_ids::{Directories, ino};
+use super::pulse::Pulse;
 use super::replies::{Reply, attributes, done};
 use crate::locks::directories::DirectoryLocks;
 use crate::{Access, Edit, Errno, FileSystem, Gate, HandleId, LockRequest, Result, Seek};
@@ -42,8 +43,11 @@ pub(super) struct Adapter {
     pub directory_locks: Arc<DirectoryLocks>,
     pub ended: watch::Sender<bool>,
     pub gate: Arc<Gate>,
+    pub pulse: Arc<Pulse>,
     /// The gate has been put up, or cannot be.
     pub guarded: watch::Receiver<bool>,
+    /// What the kernel has offered, as far as the node wants it.
+    pub agreed: Arc<OnceLock<InitFlags>>,
 }
 
 impl Adapter {
@@ -65,7 +69,7 @@ impl Adapter {
 
 impl fuser::Filesystem for Adapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        handshake::agree(&self.fs, config)
+        handshake::agree(&self.fs, config).map(|flags| _ = self.agreed.set(flags))
     }
 
     fn destroy(&self) {
@@ -332,8 +336,8 @@ impl fuser::Filesystem for Adapter {
             return self.seek_in_annex(id, offset, whence, reply);
         }
         let seek = if whence == Whence::Data { Seek::Data } else { Seek::Hole };
-        let fs = self.fs.clone();
-        let work = async move { fs.seek(HandleId(fh.0), offset, seek).await };
+        let (fs, cache) = (self.fs.clone(), self.cache.clone());
+        let work = async move { cache.once_storable(ino(id), fs.seek(HandleId(fh.0), offset, seek)).await };
         self.run(req, Query, work, reply, move |reply, found| reply.offset(found))
     }
 

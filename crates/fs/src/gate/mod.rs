@@ -2,12 +2,14 @@
 //!
 //! It [stops the reads](reads) that the kernel would answer by itself. And for a node that has given up root, it
 //! answers [inquiries](Inquiry) about the programs that use the mount, and runs the [errands](Errand) that the node's user may not.
-//! It also has the [stand-ins](stand_ins) for other nodes' locks.
+//! It also has the [sentry], and the [stand-ins](stand_ins) for other nodes' locks.
 
 mod alarm;
 mod copies;
 mod flock_starts;
+mod powers;
 mod reads;
+pub(crate) mod sentry;
 pub(crate) mod stand_ins;
 
 use std::collections::HashMap;
@@ -29,10 +31,12 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use self::reads::Reads;
+use self::sentry::{Beat, Sentry};
 use self::stand_ins::StandIns;
 use crate::Errno;
 use crate::callers::inquiry::Inquiry;
 use crate::fuse::errands::{Errand, beneath};
+use crate::fuse::risks::Finding;
 use crate::locks::directories::Permit;
 
 /// The major and minor number of a mount.
@@ -42,11 +46,19 @@ const MAX_MESSAGE_BYTES: usize = 1 << 24;
 
 #[derive(Serialize, Deserialize)]
 enum Request {
-    /// The reply is `Result<(), String>`.
+    /// The reply is `Vec<Finding>`.
+    TryPowers,
+    /// The reply is `Result<(), Finding>`.
     Guard {
         device: Device,
         may_bypass: bool,
     },
+    /// The reply is `Result<(), String>`.
+    StartSentry {
+        device: Device,
+        queue: i32,
+    },
+    Beat(Beat),
     Inquire(Inquiry),
     /// The reply is `Result<bool, i32>`, with an error number.
     Run(Errand),
@@ -103,9 +115,24 @@ impl Gate {
         self.ask(&Request::Ping { asks_mount }) == Some(true)
     }
 
-    /// On return it guards every file that is opened on the mount, whose device this is. It blocks.
-    pub(crate) fn guard(&self, device: Device, may_bypass: bool) -> Result<(), String> {
-        self.ask(&Request::Guard { device, may_bypass }).unwrap_or_else(|| Err("the gate has ended".into()))
+    /// What it cannot do on this machine. It blocks.
+    pub(crate) fn shortcomings(&self) -> io::Result<Vec<Finding>> {
+        self.ask(&Request::TryPowers).ok_or_else(|| io::Error::other("the gate has ended"))
+    }
+
+    /// On return it guards every file that is opened on the mount, whose device this is. `None` if it has ended. It blocks.
+    pub(crate) fn guard(&self, device: Device, may_bypass: bool) -> Option<Result<(), Finding>> {
+        self.ask(&Request::Guard { device, may_bypass })
+    }
+
+    /// See [`Sentry::start`]. It blocks.
+    pub(crate) fn start_sentry(&self, device: Device, queue: i32) -> Option<Result<(), String>> {
+        self.ask(&Request::StartSentry { device, queue })
+    }
+
+    /// It blocks.
+    pub(crate) fn beat(&self, beat: Beat) {
+        self.ask::<()>(&Request::Beat(beat));
     }
 
     /// It blocks.
@@ -156,6 +183,7 @@ pub fn keep_gate(mountpoint: &Path) -> io::Result<()> {
             answer()
         }
     }
+    duties.sentry.get().inspect(|sentry| sentry.end_waits());
     duties.reads.get().map_or(Ok(()), |reads| reads.drop_all_pages())
 }
 
@@ -165,17 +193,29 @@ struct Duties {
     mountpoint: PathBuf,
     device: OnceLock<Device>,
     reads: OnceLock<Arc<Reads>>,
+    sentry: OnceLock<Sentry>,
     stand_ins: StandIns,
 }
 
 impl Duties {
     fn answer(&self, request: Request) -> Vec<u8> {
         match request {
+            Request::TryPowers => codec::encode(&powers::shortcomings()),
             Request::Guard { device, may_bypass } => {
                 self.device.get_or_init(|| device);
                 let guarding =
                     reads::guard(&self.mountpoint, device, may_bypass).map(|it| _ = self.reads.set(it));
-                codec::encode(&guarding.map_err(|error| error.to_string()))
+                codec::encode(&guarding.map_err(|error| powers::unguarded(&error)))
+            }
+            Request::StartSentry { device, queue } => {
+                let started = Sentry::start(device, queue).map(|it| _ = self.sentry.set(it));
+                codec::encode(&started.map_err(|error| error.to_string()))
+            }
+            Request::Beat(beat) => {
+                if let Some(sentry) = self.sentry.get() {
+                    sentry.hear(beat)
+                }
+                codec::encode(&())
             }
             Request::Inquire(inquiry) => inquiry.answer(),
             Request::Run(errand) => {

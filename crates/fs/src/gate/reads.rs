@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, CWD, Mode, OFlags, StatxFlags, fadvise, fcntl_getfl, fcntl_setfl, statx};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
-use super::copies::{offset_of_copy, repeat_if_empty};
+use super::copies::{native, offset_of_copy, repeat_if_empty};
 use super::{Device, alarm, identity};
 use crate::Errno;
 use crate::callers::process::Process;
@@ -71,16 +71,21 @@ pub(super) fn guard(mountpoint: &Path, device: Device, may_bypass: bool) -> io::
     if !is_on(&path, device) {
         return Err(io::Error::other(format!("{} is no longer the mount", mountpoint.display())));
     }
-    let how = InitFlags::FAN_CLASS_CONTENT
-        | InitFlags::FAN_NONBLOCK
-        | InitFlags::FAN_REPORT_TID
-        | InitFlags::FAN_UNLIMITED_QUEUE;
-    let stopped = Fanotify::init(how, EventFFlags::O_RDONLY | EventFFlags::O_LARGEFILE)?;
+    let stopped = listen()?;
     let whole = MarkFlags::FAN_MARK_ADD | MarkFlags::FAN_MARK_FILESYSTEM;
     stopped.mark(whole, MaskFlags::FAN_ACCESS_PERM, CWD, Some(&path))?;
     let (crew, (turn, spare_threads, being_taken)) = (Crew::new(stopped.as_fd(), 0)?, Default::default());
     let reads = Arc::new(Reads { device, stopped, may_bypass, turn, crew, spare_threads, being_taken });
     reads.add_thread().map(|()| reads)
+}
+
+/// A listener that may stop reads, and stops none yet.
+pub(super) fn listen() -> io::Result<Fanotify> {
+    let how = InitFlags::FAN_CLASS_CONTENT
+        | InitFlags::FAN_NONBLOCK
+        | InitFlags::FAN_REPORT_TID
+        | InitFlags::FAN_UNLIMITED_QUEUE;
+    Ok(Fanotify::init(how, EventFFlags::O_RDONLY | EventFFlags::O_LARGEFILE)?)
 }
 
 impl Reads {
@@ -143,7 +148,7 @@ impl Reads {
                 // Failing that, the call has the kernel's pages.
                 let _ = bypass_cache(source.as_fd());
             }
-            if call.number == libc::SYS_copy_file_range {
+            if native(call.number) == libc::SYS_copy_file_range {
                 copies_from = offset_of_copy(call, source.as_fd());
             }
         }
@@ -153,7 +158,9 @@ impl Reads {
         match (copies_from, size_before, cached_size(file)) {
             (Some(offset), Ok(before), Ok(now)) if (before..now).contains(&offset) => {
                 // It fails if a debugger has the thread.
-                let _ = repeat_if_empty(caller, || respond(Response::FAN_ALLOW));
+                let _ = repeat_if_empty(caller, |is_repeatable| {
+                    respond(if is_repeatable { Response::FAN_ALLOW } else { Response::FAN_DENY })
+                });
             }
             _ => respond(Response::FAN_ALLOW),
         }
@@ -189,7 +196,7 @@ impl Reads {
 
 /// The descriptor that a call of `thread` copies from, if that is for `file`.
 fn source_of(thread: u32, call: SystemCall, file: BorrowedFd) -> Option<OwnedFd> {
-    let descriptor = match call.number {
+    let descriptor = match native(call.number) {
         libc::SYS_sendfile => call.arguments[1],
         libc::SYS_splice | libc::SYS_copy_file_range => call.arguments[0],
         _ => return None,
@@ -258,7 +265,7 @@ fn drop_mapped_pages(file: BorrowedFd) {
 }
 
 /// A duplicate of another process's descriptor. The node ignores the gate's close of it.
-fn borrow(pid: i32, descriptor: i32) -> Result<OwnedFd, Errno> {
+pub(super) fn borrow(pid: i32, descriptor: i32) -> Result<OwnedFd, Errno> {
     let process = pidfd_open(Pid::from_raw(pid).ok_or(Errno::SRCH)?, PidfdFlags::empty())?;
     pidfd_getfd(process, descriptor, PidfdGetfdFlags::empty())
 }
