@@ -16,7 +16,7 @@ mod unfinished;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::http::{HeaderValue, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::map_response;
 use axum::response::Response;
 use axum::routing::get;
@@ -53,15 +53,22 @@ const ASSETS: [(&str, &str, &str); 12] = [
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
                       require-trusted-types-for 'script'";
 
+const NOT_FROM_ELSEWHERE: &str = "the console is not encrypted, so it serves only its own machine\n\
+                                  hint: use `ssh -L`, or a proxy on that machine that adds TLS\n";
+
 async fn serve(listener: TcpListener, credential: Credential, node: Starting) {
     let samples = Arc::new(Samples::default());
     let routes = ASSETS.into_iter().fold(Router::new(), |routes, (path, kind, text)| {
         routes.route(path, get(([(header::CONTENT_TYPE, kind)], text)))
     });
-    let routes = routes
+    let local = routes
         .merge(health::routes(node.clone()))
         .merge(api::routes(credential, node.clone(), samples.clone()))
         .layer(map_response(harden));
+    let remote = health::routes(node.clone())
+        .fallback(async || (StatusCode::FORBIDDEN, NOT_FROM_ELSEWHERE))
+        .layer(map_response(harden));
+    let routes = port::Routes { local, remote };
     tokio::join!(port::accept_all(listener, credential, routes), samples.collect(&node));
 }
 

@@ -2,6 +2,7 @@
 //!
 //! A connection carries one request. So there is none that has shown the credential and then lies idle.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,13 +24,27 @@ const STRANGER_LIMIT: Duration = Duration::from_secs(30);
 /// Several times the longest path, percent-encoded.
 const MAX_HEAD_BYTES: usize = 64 << 10;
 
+/// What the port serves, by where a connection comes from.
+pub(super) struct Routes {
+    pub local: Router,
+    /// Nothing is encrypted, so none of these takes the credential.
+    pub remote: Router,
+}
+
+/// Whether a connection stays on this machine. Linux drops packets from outside that claim one of its own addresses.
+fn is_local(from: IpAddr, to: IpAddr) -> bool {
+    from.to_canonical().is_loopback() || from == to
+}
+
 /// Runs until it is dropped. Strangers' connections end with it, since the next to hold the port may learn the credential.
-pub(super) async fn accept_all(listener: TcpListener, credential: Credential, routes: Router) {
+pub(super) async fn accept_all(listener: TcpListener, credential: Credential, routes: Routes) {
     let (mut unproven, mut strangers) = (Unproven::default(), JoinSet::new());
     loop {
         match listener.accept().await {
             Ok((stream, from)) => {
                 while strangers.try_join_next().is_some() {}
+                let stays_here = stream.local_addr().is_ok_and(|to| is_local(from.ip(), to.ip()));
+                let routes = if stays_here { &routes.local } else { &routes.remote };
                 unproven.add(from.ip(), strangers.spawn(admit(stream, credential, routes.clone())));
             }
             Err(error) => {
@@ -78,7 +93,8 @@ mod tests {
             permits.acquire().await.unwrap().forget();
             "done"
         };
-        tokio::spawn(accept_all(listener, credential, Router::new().route("/", get(page))));
+        let routes = Routes { local: Router::new().route("/", get(page)), remote: Router::new() };
+        tokio::spawn(accept_all(listener, credential, routes));
         (address, key, asked)
     }
 
@@ -97,6 +113,20 @@ mod tests {
 
     fn request(key: &str) -> String {
         format!("GET / HTTP/1.1\r\nAuthorization: Bearer {key}\r\n\r\n")
+    }
+
+    #[test]
+    fn only_this_machine_is_local() {
+        for (from, to, expected) in [
+            ("127.0.0.1", "127.0.1.1", true),
+            ("::1", "::1", true),
+            ("::ffff:127.0.0.1", "::ffff:127.0.1.1", true),
+            ("192.0.2.1", "192.0.2.1", true),
+            ("192.0.2.2", "192.0.2.1", false),
+            ("::ffff:192.0.2.2", "::ffff:192.0.2.1", false),
+        ] {
+            assert_eq!(is_local(from.parse().unwrap(), to.parse().unwrap()), expected, "{from} to {to}");
+        }
     }
 
     #[tokio::test]
