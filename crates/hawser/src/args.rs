@@ -137,6 +137,9 @@ pub(crate) enum Command {
     /// Do for a node what only root can; the node starts this by itself
     #[command(hide = true)]
     Gate { mount: PathBuf },
+    /// Bind a port under 1024 for a node that is not root; the node starts this by itself
+    #[command(hide = true)]
+    Binder,
     /// Run a whole fleet on this machine, over shaped links
     Lab(hawser_lab::Command),
 }

@@ -102,6 +102,7 @@ fn main() -> ExitCode {
         Command::Completions { shell } => help::completions(shell),
         Command::Manual { dir } => help::manual(&dir),
         Command::Gate { mount } => hawser_fs::keep_gate(&mount).map_err(Into::into),
+        Command::Binder => hawser_net::run_binder().map_err(Into::into),
         Command::Lab(lab) => {
             return lab.run().map_err(escape::say_quoting_error).unwrap_or(ExitCode::FAILURE);
         }

@@ -112,6 +112,10 @@ pub(crate) fn serve(args: args::Serve) -> Result<()> {
     let console = args.http.map(Console::bind).transpose()?.map(Into::into);
     let gate =
         start_gate(&args.mount).map_err(|error| anyhow::anyhow!("cannot start the gate: {error}"))?.into();
+    if args.user.is_some() {
+        hawser_net::start_binder(this_program("binder"))
+            .map_err(|error| anyhow::anyhow!("cannot start the binder: {error}"))?;
+    }
     let early_mount = args.user.as_ref().map(|user| mount_and_become(user, &args.mount, &args.node.data));
     let early_mount = early_mount.transpose()?.map(Into::into);
 
@@ -167,9 +171,15 @@ fn keep_a_spare_thread() {
 
 /// Before root is given up.
 fn start_gate(mount: &Path) -> std::io::Result<Gate> {
-    let mut program = std::process::Command::new("/proc/self/exe");
-    program.arg0("hawser").arg("gate").arg(std::path::absolute(mount)?);
+    let mut program = this_program("gate");
+    program.arg(std::path::absolute(mount)?);
     Gate::start(program)
+}
+
+fn this_program(command: &str) -> std::process::Command {
+    let mut program = std::process::Command::new("/proc/self/exe");
+    program.arg0("hawser").arg(command);
+    program
 }
 
 /// The directories above the data directory get the usual mode, so that users can reach its socket.

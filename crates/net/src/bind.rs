@@ -79,13 +79,14 @@ pub(crate) async fn listen(
 }
 
 async fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let attempt = || crate::low_ports::tcp(address).and_then(TcpListener::from_std);
     // A predecessor that was just stopped may take a moment to let go of the port.
     for _ in 0..20 {
-        match TcpListener::bind(address).await {
+        match attempt() {
             Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
             outcome => return outcome,
         }
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
-    TcpListener::bind(address).await
+    attempt()
 }

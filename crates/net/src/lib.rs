@@ -13,6 +13,7 @@ mod greeting;
 mod join;
 mod link;
 mod listen;
+mod low_ports;
 mod names;
 mod relay;
 mod releases;
@@ -37,6 +38,7 @@ pub use link::{
     Appetite, FAR_AWAY, Lane, LaneReceiver, LaneSender, Link, LinkClosed, Links, MAX_MESSAGE_BYTES, Route,
     Slot, Traffic, Trouble,
 };
+pub use low_ports::{run_binder, start_binder};
 pub use names::{Names, Remembered};
 pub use unproven::Unproven;
 
@@ -171,6 +173,7 @@ impl Shared {
                 tracing::warn!(%error, "cannot use UDP on {at}, so links to other sites will use TCP")
             }
         }
+        low_ports::dismiss_binder();
         *self.local_addr.lock() = Ok(at);
         self.spawn(listen::accept_all(self.clone(), listener));
         Ok(())

@@ -9,7 +9,7 @@
 
 use std::collections::HashSet;
 use std::io;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -70,7 +70,7 @@ pub(super) struct Path {
 
 impl Port {
     pub(crate) fn bind(address: SocketAddr, identity: &Identity) -> io::Result<Self> {
-        let socket = UdpSocket::bind(address)?;
+        let socket = crate::low_ports::udp(address)?;
         SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
         let client = QuicClientConfig::try_from(identity.client.clone()).map_err(io::Error::other)?;
         let server = QuicServerConfig::try_from(identity.server.clone()).map_err(io::Error::other)?;
