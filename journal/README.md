@@ -140,6 +140,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Serving the mount through NFS](nfs.md)
 - [The console](console.md)
 - [The console's key, and who else can hold its port](console-key.md)
+- [Who may reach the console, and how the service gets a low port](ports.md)
 - [How little privilege the service needs](service.md)
 - [Usage and quotas, at no cost to a save](usage-and-quotas.md)
 
