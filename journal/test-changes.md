@@ -642,3 +642,4 @@ Seed 224 of the new `dry-run-differs-from-pass` was set apart as a known failure
 | Test | Change | Verdict |
 |---|---|---|
 | `rebuilt-site-forgets-stale-editor` | Only the setup. It used up inode numbers with empty files that never reached the log, which such files now do, so it could not be tried. It now uses another site's folders. It still demands that the directory's number has changed | Awaits a verdict |
+| `missing-save-comes-back-from-old-disk` | While the save is missing, `wait` had to succeed. Now `wait --allow-missing` must, and plain `wait` must exit 1 and name the file | Awaits a verdict |

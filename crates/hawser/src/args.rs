@@ -342,6 +342,11 @@ pub(crate) struct Wait {
     /// Readable is enough: do not wait for the primary to commit
     #[arg(long)]
     pub(crate) readable: bool,
+    // Gains a wait that succeeds while a lost save is listed. Off because success would then not mean that all is here.
+    // Turn it on in a script that must go on meanwhile. See journal/bugs/wait-passes-over-missing-versions.md.
+    /// Succeed even if some file's newest version is missing
+    #[arg(long)]
+    pub(crate) allow_missing: bool,
     /// Exit with 1 after this long [default: wait for ever]
     #[arg(long, value_name = "SECONDS", value_parser = duration)]
     pub(crate) timeout: Option<Duration>,

@@ -34,7 +34,11 @@ pub(crate) fn wait(args: args::Wait) -> Result<()> {
     let goal = if args.readable { Goal::Readable } else { Goal::Committed };
     let client = Client::ask(&find(args.node)?, &Request::Wait { sites: args.sites, goal })?;
     if let Response::Consequences(remark) = follow(client, args.timeout)? {
-        crate::escape::say!("{remark}");
+        let remark = plain(&remark);
+        if !args.allow_missing {
+            bail!("{remark}\nhint: see `hawser conflicts`. Give --allow-missing to settle for the rest");
+        }
+        say!("warning: {remark}");
     }
     Ok(())
 }

@@ -51,14 +51,22 @@ impl Node {
         }))
     }
 
-    /// What a wait adds when it ends, if the caller could find the records of missing versions.
+    /// Names the files whose newest version a wait has left out, of those whose records the caller could find.
     pub(crate) fn remark_on_missing(&self, caller: &Caller) -> Option<String> {
+        const MOST_NAMED: usize = 20;
         let rows = self.site.view();
         let view = rows.tree();
-        let dirs = block_in_place(|| view.directories_of_missing());
-        let files = dirs.into_iter().filter(|dir| caller.may_list(&view, *dir)).count();
+        let mut paths = block_in_place(|| {
+            let found = view.places_of_missing().into_iter().filter(|at| caller.may_list(&view, at.dir));
+            Vec::from_iter(found.filter_map(|at| Some(spell(&[view.path(at.dir)?, vec![at.name]].concat()))))
+        });
+        paths.sort_unstable();
+        paths.dedup();
+        let files = paths.len();
+        paths.truncate(MOST_NAMED);
+        let more = if files > MOST_NAMED { ", and more" } else { "" };
         (files > 0)
-            .then(|| format!("The newest version of {files} file(s) is missing: see `hawser conflicts`."))
+            .then(|| format!("the newest version of {files} file(s) is missing: {}{more}", paths.join(", ")))
     }
 
     pub(crate) async fn resolve(

@@ -77,9 +77,9 @@ impl View<'_> {
         found
     }
 
-    /// The directory of each of those records.
-    pub fn directories_of_missing(&self) -> Vec<Ino> {
-        self.missing_records().iter().map(|record| record.at.dir).collect()
+    /// Where each of those records is.
+    pub fn places_of_missing(&self) -> Vec<At> {
+        self.missing_records().iter().map(|record| record.at.clone()).collect()
     }
 
     /// The missing versions that `site` saved, and whose record is `at` a name.
