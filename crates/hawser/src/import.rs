@@ -55,7 +55,7 @@ pub(crate) fn import(args: Import) -> Result<()> {
         progress.closed.iter().for_each(|path| say!("  {}", plain(path)));
     }
     if !progress.remarks.is_empty() {
-        say!("The destination differs from the source in what it had before:");
+        say!("These differ from the source, though nothing is lost:");
         progress.remarks.iter().for_each(|remark| say!("  {}", plain(remark)));
     }
     if outcome.is_ok() && !progress.is_exact() {

@@ -144,6 +144,9 @@ impl Walk<'_> {
         if let Err(reason) = self.bounds.check(handle) {
             return packer.problem(path, reason);
         }
+        if handle.is_hard_link() {
+            packer.note_hard_link(path)?;
+        }
         match describe(path, handle).and_then(|found| Ok((found, body(handle)?))) {
             Err(error) => packer.problem(path, error),
             Ok((found, None)) => {
@@ -193,7 +196,7 @@ pub(crate) fn describe<'a>(path: &'a Path, handle: &Handle) -> io::Result<Found<
         path,
         mtime: Time::from_parts(stat.mtime(), stat.mtime_nsec() as u32),
         attrs,
-        losses: Vec::new(),
+        losses: handle.flags()?.iter().map(|flag| format!("its {flag} flag is not kept")).collect(),
     })
 }
 

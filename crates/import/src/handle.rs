@@ -9,7 +9,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{CWD, Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags};
 
 const MAX_SYMLINKS: usize = 40;
 
@@ -58,6 +58,23 @@ impl Handle {
 
     pub fn stat_now(&self) -> io::Result<Metadata> {
         self.file.metadata()
+    }
+
+    /// Those of its `chattr` flags that say what may be done with it. The others only tune how its disk stores it.
+    pub fn flags(&self) -> io::Result<Vec<&'static str>> {
+        let known = [
+            (StatxAttributes::IMMUTABLE, "immutable"),
+            (StatxAttributes::APPEND, "append-only"),
+            (StatxAttributes::NODUMP, "no-dump"),
+        ];
+        let how = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let set = rustix::fs::statx(&self.file, "", how, StatxFlags::empty())?.stx_attributes;
+        Ok(known.into_iter().filter(|(flag, _)| set.contains(*flag)).map(|(_, name)| name).collect())
+    }
+
+    /// Whether it has further names, inside the source or not.
+    pub fn is_hard_link(&self) -> bool {
+        !self.stat.is_dir() && self.stat.nlink() > 1
     }
 
     /// Where a link points.

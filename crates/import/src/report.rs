@@ -13,6 +13,10 @@ use serde::{Deserialize, Serialize};
 /// For the lines of each list. That is over 100,000 of them, and further ones are only counted.
 const LIST_BYTES: usize = 32 << 20;
 
+/// No failure, since every name has the bytes and the rights. It would otherwise fail each pass of a mirror for good.
+pub(crate) const HARD_LINK: Finding =
+    Finding::Remark("it is a hard link, and each of its names becomes a separate file");
+
 /// How far an import has come. The lists are filled at its end.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
@@ -31,7 +35,7 @@ pub struct Progress {
     /// Things that the tree has, but not exactly as the source does.
     #[serde(with = "Added::<9319>")]
     pub altered: u64,
-    /// Where the tree has more than the source, or was left as it was on purpose.
+    /// Where the tree differs from the source, though nothing of that is lost.
     #[serde(with = "Added::<9320>")]
     pub remarks: Vec<String>,
     /// Only a mirror has these.

@@ -21,7 +21,7 @@ use super::{Mode, Pass};
 use crate::directory::{self, Bounds, Steady};
 use crate::handle::Handle;
 use crate::packer::{self, Found, LOG_MAGIC, MAX_PATH_BYTES};
-use crate::report::{Extent, Finding};
+use crate::report::{Extent, Finding, HARD_LINK};
 use crate::{Error, attributes};
 
 /// The coarsest step of any file system's times.
@@ -190,12 +190,16 @@ impl Walk<'_> {
         if path.as_os_str().len() > MAX_PATH_BYTES {
             return Err(io::Error::other(format!("its path is longer than {MAX_PATH_BYTES} bytes")));
         }
-        let (Found { mtime, mut attrs, .. }, stat) = (directory::describe(path, handle)?, &handle.stat);
+        let (Found { mtime, mut attrs, mut losses, .. }, stat) =
+            (directory::describe(path, handle)?, &handle.stat);
         let body = directory::body(handle)?.unwrap_or(Body::File(Content { id: UNREAD, size: stat.len() }));
-        let losses = attributes::adapt(&mut attrs, &body).map_err(io::Error::other)?;
+        losses.extend(attributes::adapt(&mut attrs, &body).map_err(io::Error::other)?);
         packer::check_size(&body, &attrs).map_err(io::Error::other)?;
         if !losses.is_empty() {
             self.pass.note(path, Finding::Short(Extent::Part, losses.join("; ")));
+        }
+        if handle.is_hard_link() {
+            self.pass.note(path, HARD_LINK);
         }
         let changed = Time::from_parts(stat.ctime(), stat.ctime_nsec() as u32);
         let changed = (changed < Time::from(SystemTime::now() - TIME_STEP)).then_some(changed);

@@ -24,7 +24,7 @@ use self::finish::Described;
 pub(crate) use self::waiting::{LOG_MAGIC, may_be_log};
 use crate::memory::{Directories, Originals};
 use crate::mending::needs_mending;
-use crate::report::{Extent, Finding};
+use crate::report::{Extent, Finding, HARD_LINK};
 use crate::{Error, attributes, join};
 
 /// A batch is one step of the site log, and local saves wait behind it.
@@ -227,7 +227,13 @@ impl Packer {
             _ => None,
         };
         let Some(parcel) = self.admit(Found { attrs, ..found }, body)? else { return Ok(()) };
+        self.report(&parcel.path, HARD_LINK)?;
         self.pack(Parcel { saved, ..parcel })
+    }
+
+    /// For a file of a directory that has further names.
+    pub fn note_hard_link(&mut self, source: &Path) -> Result<(), Error> {
+        self.names(source).map_or(Ok(()), |path| self.report(&path, HARD_LINK))
     }
 
     /// What the tree has or is to get at `in_tree`, if that is what the source had at `path`.
