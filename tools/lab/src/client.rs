@@ -167,7 +167,15 @@ impl Lab {
         succeeded(describe(at, &args), self.hawser_within(at, &args, timeout + QUESTION_PATIENCE)?).map(drop)
     }
 
-    /// Waits until every site has everything committed and readable, and all have the same digest.
+    /// Waits for all that can be had. It goes by the message, since older releases have no `--allow-missing`.
+    fn wait_for_what_exists(&self, at: &str, timeout: Duration) -> Result<()> {
+        match self.wait(at, &[], timeout) {
+            Err(Error::Failed { detail, .. }) if detail.contains("Give --allow-missing") => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// Waits until every site has everything committed and readable, but for missing versions, and all have the same digest.
     pub fn settle(&self, timeout: Duration) -> Result<()> {
         self.settle_among(&self.sites(), timeout)
     }
@@ -177,7 +185,7 @@ impl Lab {
         let started = Instant::now();
         thread::scope(|scope| {
             let waits: Vec<_> =
-                sites.iter().map(|site| scope.spawn(|| self.wait(site, &[], timeout))).collect();
+                sites.iter().map(|site| scope.spawn(|| self.wait_for_what_exists(site, timeout))).collect();
             waits.into_iter().try_for_each(|wait| wait.join().expect("waiting does not panic"))
         })?;
         retry("equal trees", timeout.saturating_sub(started.elapsed()), || {

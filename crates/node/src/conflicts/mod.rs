@@ -2,7 +2,9 @@
 
 mod listed;
 
-use hawser_model::Name;
+use std::collections::BTreeMap;
+
+use hawser_model::{Name, SiteName};
 use hawser_replica::{Command, Refusal};
 use hawser_tree::{CallError, Conflict, ConflictKind, Plan, Resolution, Stamp, View};
 use serde::{Deserialize, Serialize};
@@ -51,22 +53,35 @@ impl Node {
         }))
     }
 
-    /// Names the files whose newest version a wait has left out, of those whose records the caller could find.
-    pub(crate) fn remark_on_missing(&self, caller: &Caller) -> Option<String> {
+    /// What a wait for this site and `sites`, or else for all, has left out. It counts the files whose directories the caller could enter,
+    /// and names those that they could also find.
+    pub(crate) fn remark_on_missing(&self, caller: &Caller, sites: &[SiteName]) -> Option<String> {
         const MOST_NAMED: usize = 20;
         let rows = self.site.view();
         let view = rows.tree();
-        let mut paths = block_in_place(|| {
-            let found = view.places_of_missing().into_iter().filter(|at| caller.may_list(&view, at.dir));
-            Vec::from_iter(found.filter_map(|at| Some(spell(&[view.path(at.dir)?, vec![at.name]].concat()))))
+        let is_meant = |site| {
+            sites.is_empty()
+                || site == view.site()
+                || view.member(site).is_some_and(|it| sites.contains(&it.name))
+        };
+        let mut files = BTreeMap::new();
+        block_in_place(|| {
+            for (at, site) in view.places_of_missing() {
+                if let Some(dir) = view.path(at.dir)
+                    && is_meant(site)
+                    && caller.may_find(&view, at.dir, usize::MAX)
+                {
+                    files.insert(spell(&[dir, vec![at.name]].concat()), caller.may_list(&view, at.dir));
+                }
+            }
         });
-        paths.sort_unstable();
-        paths.dedup();
-        let files = paths.len();
-        paths.truncate(MOST_NAMED);
-        let more = if files > MOST_NAMED { ", and more" } else { "" };
-        (files > 0)
-            .then(|| format!("the newest version of {files} file(s) is missing: {}{more}", paths.join(", ")))
+        let named = files.iter().filter(|(_, may_name)| **may_name).map(|(path, _)| path.clone());
+        let mut named = Vec::from_iter(named.take(MOST_NAMED));
+        let unnamed = files.len() - named.len();
+        named.extend((unnamed > 0).then(|| format!("{unnamed} not named here")));
+        (!files.is_empty()).then(|| {
+            format!("the newest version of {} file(s) is missing: {}", files.len(), named.join(", "))
+        })
     }
 
     pub(crate) async fn resolve(

@@ -61,7 +61,7 @@ pub(super) async fn answer(
             if let Some(alarm) = node.files_under_mount() {
                 return Err(alarm.message);
             }
-            Ok(node.remark_on_missing(caller).map_or(Response::Done, Response::Consequences))
+            Ok(node.remark_on_missing(caller, &sites).map_or(Response::Done, Response::Consequences))
         }
         Request::Fetch(path) => {
             let node = serving()?;

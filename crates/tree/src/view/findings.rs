@@ -77,9 +77,9 @@ impl View<'_> {
         found
     }
 
-    /// Where each of those records is.
-    pub fn places_of_missing(&self) -> Vec<At> {
-        self.missing_records().iter().map(|record| record.at.clone()).collect()
+    /// Where each of those records is, and which site saved its version.
+    pub fn places_of_missing(&self) -> Vec<(At, SiteId)> {
+        self.missing_records().into_iter().map(|record| (record.at, record.by.site)).collect()
     }
 
     /// The missing versions that `site` saved, and whose record is `at` a name.

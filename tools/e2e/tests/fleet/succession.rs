@@ -187,7 +187,10 @@ fn a_retired_site_is_refused_and_waited_for_no_more_and_its_work_can_be_rescued(
     assert!(String::from_utf8_lossy(&run(&lab, "bergen", "site retire skarv").stdout).contains("1 file(s)"));
     assert_eq!(lab.status("bergen").unwrap().peers.len(), 2);
     succeeded(run(&lab, "bergen", "site retire skarv --yes"));
-    ["oslo", "bergen"].iter().for_each(|site| lab.wait(site, &[], PATIENCE).unwrap());
+    for site in ["oslo", "bergen"] {
+        lab.wait(site, &["--allow-missing"], PATIENCE).unwrap();
+        assert_refused(run(&lab, site, "wait --timeout 60"), "is missing: survey");
+    }
     eventually("nothing incoming", || {
         ["oslo", "bergen"].iter().all(|site| lab.status(site).unwrap().incoming_bytes == 0)
     });
