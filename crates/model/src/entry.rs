@@ -162,6 +162,7 @@ impl Entry {
             | Action::PutBack { .. }
             | Action::Respell { .. }
             | Action::RenamedFrom(_)
+            | Action::Yield
             | Action::NoteLoss { .. }
             | Action::Stored
             | Action::Dropped

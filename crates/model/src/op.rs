@@ -193,6 +193,9 @@ pub enum Action {
     },
     /// The file, made by this entry, is that version under a backup's name. The entry deletes the version.
     RenamedFrom(Seen),
+    /// The primary's word that it came to its place, or claimed that, under void keys. It ranks last for the name, until it
+    /// is moved or claims that again.
+    Yield,
 }
 
 /// What an [`Action::Absent`] says. Each says more than the one before.

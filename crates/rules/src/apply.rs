@@ -6,7 +6,8 @@
 //! are made unique when they are listed.
 
 use hawser_model::{
-    Absence, Action, Added, AttrChange, Csn, Entry, Keeper, MAX_BARRIERS, ObjectId, Op, Seen, VersionId,
+    Absence, Action, Added, AttrChange, Csn, Entry, Keeper, Lamport, MAX_BARRIERS, ObjectId, Op, Seen,
+    VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +56,7 @@ impl Context {
         let origin = entry.id.origin;
         let by = Stamp { site: origin.site, uid: entry.uid, seconds: entry.wall_seconds };
         Self {
-            arrival: Arrival { csn, lamport: entry.lamport, origin, index: index as u64, by },
+            arrival: Arrival { csn, lamport: entry.lamport, origin, index: index as u64, by, yields: false },
             ashore: entry.ashore,
             fork: entry.fork_of(index),
         }
@@ -335,6 +336,11 @@ pub fn apply(
             if branch.head.id == seen.version.id {
                 (branch.head.claim, branch.head.apart) = (context.arrival.lamport, *apart);
             }
+            Ok(Outcome::Applied)
+        }
+        Action::Yield if !context.ashore || branch.head.id != seen.version.id => Ok(Outcome::AlreadyDone),
+        Action::Yield => {
+            (branch.arrival.yields, branch.head.claim) = (true, Lamport(0));
             Ok(Outcome::Applied)
         }
         Action::Dropped => {

@@ -214,6 +214,9 @@ pub struct Arrival {
     pub index: u64,
     /// Its author.
     pub by: Stamp,
+    /// See [`hawser_model::Action::Yield`].
+    #[serde(with = "Added::<7131>")]
+    pub yields: bool,
 }
 
 /// A delete removes only what its author saw: the versions of a branch up to some depth.
@@ -276,7 +279,14 @@ impl Object {
         let by = Stamp { site: genesis.primary.id, uid, seconds: 0 };
         let id = ObjectId::ROOT.0;
         let place = Place { parent: ObjectId::ROOT, name: Name::new("root").expect("a valid name") };
-        let arrival = Arrival { csn: Some(Csn(0)), lamport: Lamport(0), origin: id.origin, index: 0, by };
+        let arrival = Arrival {
+            csn: Some(Csn(0)),
+            lamport: Lamport(0),
+            origin: id.origin,
+            index: 0,
+            by,
+            yields: false,
+        };
         let head = Version {
             id,
             depth: 0,

@@ -9,17 +9,18 @@
 //! | claims the file's name for its save | the file is saved again, and claims it too | |
 //! | deletes a file | the file is kept, so the delete gives way | |
 //! | removes a directory, moves something or sets attributes | | that is undone |
+//! | makes or moves something of its own | | that yields the name to any other that wants it |
 //!
 //! Only what keeps people out is left standing: a narrower mode, or a move into a closed directory. Honest people may have
 //! saved private work behind that, which the primary has yet to hear of.
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::{
-    Action, AttrChange, Attrs, Entry, Lamport, MAX_OPS_PER_ENTRY, ObjectId, Op, Passage, Seen, VersionId,
-    codec,
+    Action, AttrChange, Attrs, Entry, Lamport, Level, MAX_OPS_PER_ENTRY, ObjectId, Op, Passage, Seen,
+    VersionId, codec,
 };
 use hawser_tree::{Branch, Tree};
 
@@ -89,6 +90,12 @@ impl Shield {
             way_back
                 .extend(ward.way_back(&forecast).into_iter().map(|action| Op { seen: ward.head(), action }));
             after = after.max(ward.branch.head.lamport).max(ward.branch.arrival.lamport);
+        }
+        if tree.view().level() >= Level::VOID_NEWCOMERS {
+            for (seen, saved_at) in newcomers(&forecast, entry, since) {
+                way_back.push(Op { seen, action: Action::Yield });
+                after = after.max(saved_at);
+            }
         }
         Ok(Self { way_back, after: after.max(entry.lamport) })
     }
@@ -195,13 +202,40 @@ fn displaced<'t, 'a: 't>(
         .collect()
 }
 
+/// Whether its newest version is a void one of the same life as `entry`.
+fn is_own(branch: &Branch, entry: &Entry, since: Lamport) -> bool {
+    branch.head.id.origin == entry.id.origin && branch.head.lamport >= since
+}
+
+/// What `entry` is going to bring to a name, with the timestamp of each: its own things, and the removed directories that
+/// are shown again for their sake.
+fn newcomers(forecast: &Forecast, entry: &Entry, since: Lamport) -> BTreeMap<Seen, Lamport> {
+    let (mut found, mut parents) = (BTreeMap::new(), BTreeSet::new());
+    for object in BTreeSet::from_iter(entry.ops.iter().map(|op| op.seen.object)) {
+        for branch in forecast.object(object).into_iter().flat_map(|it| it.branches) {
+            let has_rank = !branch.arrival.yields || branch.head.claim == entry.lamport;
+            if has_rank && branch.removal().is_none() && is_own(&branch, entry, since) {
+                found.insert(Seen { object, version: branch.head.id }, branch.head.lamport);
+                parents.insert(branch.place.parent);
+            }
+        }
+    }
+    for parent in parents {
+        let removed = forecast.upwards(parent).take_while(|it| it.removal().is_some());
+        // `Recovered/` and `Quarantine/` come from no entry.
+        for Branch { head, .. } in removed.filter(|it| !it.arrival.yields && it.head.lamport > Lamport(0)) {
+            found.insert(Seen { object: ObjectId(head.id), version: head.id }, head.lamport);
+        }
+    }
+    found
+}
+
 /// Each directory comes before those inside it, so that moving them back closes no loop.
 fn wards(tree: &Tree, entry: &Entry, since: Lamport) -> Vec<Ward> {
-    let is_own = |branch: &Branch| branch.head.id.origin == entry.id.origin && branch.head.lamport >= since;
     let (present, mut wards) = (Forecast::new(tree), Vec::new());
     for object in BTreeSet::from_iter(entry.ops.iter().map(|op| op.seen.object)) {
         let branches = present.object(object).into_iter().flat_map(|it| it.branches).enumerate();
-        let others = branches.filter(|(_, it)| it.removal().is_none() && !is_own(it));
+        let others = branches.filter(|(_, it)| it.removal().is_none() && !is_own(it, entry, since));
         wards.extend(others.map(|(index, branch)| Ward { object, index, branch }));
     }
     wards.sort_by_cached_key(|it| {

@@ -212,7 +212,14 @@ impl<'t, 'a> Edit<'t, 'a> {
     /// A draft comes after every entry.
     fn arrival(&mut self) -> Arrival {
         let header = &mut self.tree.header;
-        Arrival { csn: None, lamport: DRAFT, origin: header.origin, index: header.next_serial(), by: self.by }
+        Arrival {
+            csn: None,
+            lamport: DRAFT,
+            origin: header.origin,
+            index: header.next_serial(),
+            by: self.by,
+            yields: false,
+        }
     }
 
     pub fn inode(&mut self, slots: &[SlotRef]) -> Inode {

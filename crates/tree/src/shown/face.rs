@@ -90,7 +90,8 @@ impl Face {
     /// Sorts the faces that want one place, the best entitled first.
     pub fn precedence(&self) -> impl Ord + use<> {
         let kept = self.kept.filter(|kept| *kept >= Kept::Name);
-        (Reverse(kept), !self.is_directory(), Reverse(self.claim), self.arrival.rank(), self.seen)
+        let yields = self.arrival.yields && self.claim == Lamport(0);
+        (Reverse(kept), yields, !self.is_directory(), Reverse(self.claim), self.arrival.rank(), self.seen)
     }
 
     /// Whether the two would get the same name wherever they met a rival: the real one, or a conflict name.

@@ -2,7 +2,7 @@
 //!
 //! Among the faces that want one place, directories merge and so do equal files, provided that the
 //! same people may read them. A directory keeps the name, or else the latest to have claimed it, or
-//! else the first to arrive; the rest are conflict copies.
+//! else the first to arrive; the rest are conflict copies. What came under void keys ranks after all of those.
 //! The children of merged directories then compete for places in the same way.
 
 use std::borrow::Cow;

@@ -43,6 +43,8 @@ struct Line {
     spellings: Vec<Name>,
     /// The operation that brought it to its place.
     arrival: Deed,
+    /// The order of the last arrival that the primary has had yield its name.
+    yielded: Option<usize>,
     /// The name that it wanted, if it is a pinned copy.
     pinned_from: Option<Name>,
     /// Who began it by a save on a forgotten version.
@@ -83,6 +85,8 @@ struct Version {
     attrs: Attrs,
     made: Deed,
     claims: bool,
+    /// Neither its claim nor an earlier one counts.
+    is_disclaimed: bool,
     /// It merges only with what was saved at the same time.
     apart: bool,
     dismissed_by: Option<Deed>,
@@ -253,6 +257,7 @@ impl Reference {
             place,
             spellings: Vec::new(),
             arrival,
+            yielded: None,
             pinned_from: None,
             assumed_owner: None,
             relied_on: Barriers::new(),
@@ -284,6 +289,7 @@ impl Reference {
                 attrs,
                 made,
                 claims: false,
+                is_disclaimed: false,
                 apart: false,
                 dismissed_by: None,
                 absorbed: false,

@@ -278,6 +278,13 @@ impl Reference {
                 self.lines[index].records.retain(|(_, by), time| (by, time.parts().0) != (site, *seconds));
                 Rule::Close
             }
+            Action::Yield => {
+                if deed.ashore && line.head == seen.version {
+                    self.lines[index].yielded = Some(line.arrival.order);
+                    self.versions.get_mut(&seen.version).expect("found above").is_disclaimed = true;
+                }
+                Rule::Claim
+            }
             Action::Claim { apart } => {
                 let version = self.versions.get_mut(&seen.version).expect("found above");
                 (version.claims, version.apart) = (true, *apart);

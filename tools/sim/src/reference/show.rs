@@ -89,12 +89,18 @@ impl Reference {
 
     /// Directories merge and so do equal files, if the same people may read them. A directory comes
     /// first, or else the latest to have claimed the name since it arrived, or else the first to arrive.
+    /// What has yielded comes last.
     fn merge(&self, mut rivals: Vec<VersionId>) -> Vec<Vec<VersionId>> {
         rivals.sort_by_key(|id| {
             let arrival = self.line(*id).arrival;
-            let claims = self.ancestry(*id).map(|id| &self.versions[&id]).filter(|version| version.claims);
+            let claims = self
+                .ancestry(*id)
+                .map(|id| &self.versions[&id])
+                .take_while(|it| !it.is_disclaimed)
+                .filter(|version| version.claims);
             let claim = claims.map(|version| version.made.lamport).filter(|at| *at >= arrival.lamport).max();
-            (!self.versions[id].body.is_directory(), std::cmp::Reverse(claim), arrival.order)
+            let yields = claim.is_none() && self.line(*id).yielded == Some(arrival.order);
+            (yields, !self.versions[id].body.is_directory(), std::cmp::Reverse(claim), arrival.order)
         });
         let looks = |id: VersionId| {
             let Attrs { mode, gid, xattrs, .. } = &self.versions[&id].attrs;

@@ -65,6 +65,30 @@ fn deletes_leave_only_records() {
 }
 
 #[test]
+fn nothing_new_takes_a_name() {
+    let ways = [
+        vec![rm("keel"), mkdir("keel")],
+        vec![mkdir("new"), rm("keel"), mv("new", "keel")],
+        vec![mv("keel", "e/keel"), mkdir("keel"), write("keel/inside", "void")],
+        vec![write("new", "void"), mv("keel", "e/keel"), mv("new", "keel")],
+    ];
+    for story in ways.iter().flat_map(|acts| thefts(acts)) {
+        let listing = story.settle().0.shown(BERGEN).listing();
+        assert!(listing.iter().any(|line| line == "keel=laid"), "{listing:?}");
+        assert!(listing.iter().any(|line| line.starts_with("keel (conflict from Skarv")), "{listing:?}");
+    }
+}
+
+#[test]
+fn a_removed_directory_that_comes_back_takes_no_name() {
+    let story = fleet().step(Step::Revoke(SKARV)).at(BERGEN, &[rmdir("e")]).at(BERGEN, &[write("e", "file")]);
+    let story = story.at(SKARV, &[write("e/inside", "void")]).meet(SKARV, TERNE).commit(&[TERNE]);
+    let listing = story.settle().0.shown(BERGEN).listing();
+    assert!(listing.iter().any(|line| line == "e=file"), "{listing:?}");
+    assert!(listing.iter().any(|line| line.ends_with("/inside=void")), "{listing:?}");
+}
+
+#[test]
 fn moves_and_rights_are_undone() {
     for story in thefts(&[chmod("keel", 0o777), mv("keel", "e/keel"), mv("d", "e/d")]) {
         assert_eq!(mode(&story, "keel"), mode(&fleet(), "keel"));
