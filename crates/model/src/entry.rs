@@ -163,6 +163,7 @@ impl Entry {
             | Action::Respell { .. }
             | Action::RenamedFrom(_)
             | Action::Yield
+            | Action::Entrust(_)
             | Action::NoteLoss { .. }
             | Action::Stored
             | Action::Dropped

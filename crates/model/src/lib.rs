@@ -22,6 +22,7 @@ mod notice;
 mod nt_acl;
 mod office;
 mod op;
+mod privileges;
 mod release;
 mod rule;
 mod time;
@@ -44,6 +45,7 @@ pub use name::{MAX_NAME_BYTES, Name, NameError, NameRules};
 pub use notice::{Document, MAX_NOTICES, Notice, Notices};
 pub use office::{SealedAuthority, Succession, Tenure};
 pub use op::{Absence, Action, Keeper, Op, Place};
+pub use privileges::{CAPABILITY_XATTR, Privileges};
 pub use release::{Level, Release};
 pub use rule::{
     Account, Cap, LEAST_RATE, LinkRule, LinkRules, MAX_RULE_ITEMS, MAX_RULE_PATH_BYTES, Rule, Selection,

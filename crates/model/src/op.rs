@@ -5,8 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Added, AttrChange, Attrs, Barriers, Body, Lamport, Name, ObjectId, Passage, Seen, SiteId,
-    Time, VersionId,
+    AccessChange, Added, AttrChange, Attrs, Barriers, Body, Lamport, Name, ObjectId, Passage, Privileges,
+    Seen, SiteId, Time, VersionId,
 };
 
 /// Where an object wants to be. Several may want one place; the names shown are derived from that.
@@ -196,6 +196,9 @@ pub enum Action {
     /// The primary's word that it came to its place, or claimed that, under void keys. It ranks last for the name, until it
     /// is moved or claims that again.
     Yield,
+    /// The author means these privileges for this version's bytes. Versions that others have made from it lose theirs, and so does
+    /// each later save of the file, unless its own entry says this too.
+    Entrust(Box<Privileges>),
 }
 
 /// What an [`Action::Absent`] says. Each says more than the one before.

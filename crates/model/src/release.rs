@@ -48,6 +48,8 @@ impl Level {
     pub const WHOLE_RENAMES: Self = Self(5);
     /// Adds [`crate::Action::Yield`].
     pub const VOID_NEWCOMERS: Self = Self(5);
+    /// Adds [`crate::Action::Entrust`].
+    pub const ENTRUSTED_VERSIONS: Self = Self(5);
 }
 
 /// What a program, or a whole site, can work with. It is in every greeting, so it never gains a field.

@@ -305,6 +305,7 @@ impl Intake<'_, '_> {
             | Action::Keep
             | Action::Reinstate
             | Action::PutBack { .. }
+            | Action::Entrust(_)
             | Action::Respell { .. } => {
                 return check(op.seen, earlier(Some(false)));
             }

@@ -11,7 +11,7 @@ use hawser_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::attributes::{note_if_set_aside, set_attrs};
+use crate::attributes::{entrust, note_if_set_aside, set_attrs};
 use crate::deletes::{absorb, delete, revive};
 use crate::forget;
 use crate::moves::{Move, guard, leave_trail, lies_in, relocate};
@@ -166,6 +166,7 @@ pub fn apply(
         | Action::Keep
         | Action::Reinstate
         | Action::PutBack { .. }
+        | Action::Entrust(_)
         | Action::Respell { .. }
             if branch.head.body.is_directory() =>
         {
@@ -271,6 +272,10 @@ pub fn apply(
         Action::ReplaceAttrs(attrs) => {
             let old = attrs_seen(object, &seen);
             Ok(set_attrs(object, &old.changes_to(attrs), &seen, old, context.arrival.by))
+        }
+        Action::Entrust(meant) => {
+            let owner = attrs_seen(object, &seen).uid;
+            Ok(entrust(object, meant, &seen, owner, context))
         }
         // The save that follows will fork, which is a record already.
         Action::SetAside { .. } if branch.head.id != seen.version.id => Ok(Outcome::AlreadyDone),

@@ -1,6 +1,6 @@
 //! Changes of attributes. Each is for the version that its author saw, and never reaches another owner's.
 
-use hawser_model::{ACCESS_ACL, AttrChange, Attrs, ObjectId, Time};
+use hawser_model::{ACCESS_ACL, AttrChange, Attrs, ObjectId, Privileges, Time};
 
 use crate::object::{Aside, Branch, LateChange, NoteKind, Object, OldVersion, Position, Stamp, Version};
 use crate::{Context, Outcome};
@@ -32,6 +32,39 @@ pub(crate) fn set_attrs(
         object.branches[seen.branch].late_touch = Some((seen.version.id, mtime));
     }
     let changes: Vec<_> = changes.iter().filter(|it| !matches!(it, AttrChange::Mtime(_))).cloned().collect();
+    change_descendants(object, &changes, seen, seen.version.depth, owner, by);
+    Outcome::ChangedLate
+}
+
+/// Keeps privileges from every version that the author of `meant` has not seen. The one `seen` has this `owner`.
+pub(crate) fn entrust(
+    object: &mut Object,
+    meant: &Privileges,
+    seen: &OldVersion,
+    owner: u32,
+    context: &Context,
+) -> Outcome {
+    let (branch, arrival) = (&mut object.branches[seen.branch], context.arrival);
+    let withheld = branch.withheld.get_or_insert_default();
+    if branch.head.id != seen.version.id {
+        change_descendants(object, &Privileges::removal(), seen, seen.version.depth + 1, owner, arrival.by);
+        return Outcome::ChangedLate;
+    }
+    if (branch.head.id.origin, branch.head.lamport) == (arrival.origin, arrival.lamport) {
+        withheld.give_back(meant, &mut branch.attrs);
+    }
+    Outcome::Applied
+}
+
+/// Changes the versions of `owner` that are or descend from the superseded one `seen`, from some `depth` on.
+fn change_descendants(
+    object: &mut Object,
+    changes: &[AttrChange],
+    seen: &OldVersion,
+    depth: u64,
+    owner: u32,
+    by: Stamp,
+) {
     for index in 0..object.branches.len() {
         let head = Position { branch: index, depth: object.branches[index].head.depth };
         if changes.is_empty() || !object.descends(head, seen.position()) {
@@ -39,14 +72,13 @@ pub(crate) fn set_attrs(
         }
         let branch = &mut object.branches[index];
         if branch.attrs.uid == owner {
-            change_newest(branch, &changes, by);
+            change_newest(branch, changes, by);
         }
-        let depths = branch.fork.map_or(0, |(_, from)| from.depth + 1).max(seen.version.depth)..head.depth;
+        let depths = branch.fork.map_or(0, |(_, from)| from.depth + 1).max(depth)..head.depth;
         // Only a newest version keeps a value that a change has met, so that of many late changes the last is enough.
         let changes = Vec::from_iter(changes.iter().map(AttrChange::regardless)).into();
         note_late_change(branch, LateChange { depths, owner, changes });
     }
-    Outcome::ChangedLate
 }
 
 /// Leaves a record if a value that the author had not seen becomes a copy. Hands back the modification time, if one is set.

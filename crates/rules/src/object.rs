@@ -11,7 +11,7 @@ use std::ops::Range;
 use hawser_model::bulky::Bulky;
 use hawser_model::{
     Absence, Added, AttrChange, Attrs, Barriers, Body, Csn, Genesis, Keeper, Lamport, Name, ObjectId, Origin,
-    Place, Seen, SiteId, Time, VersionId,
+    Place, Privileges, Seen, SiteId, Time, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,9 @@ pub struct Branch {
     /// See [`hawser_model::Action::RenamedFrom`].
     #[serde(with = "Added::<6412>")]
     pub renamed_from: Option<Box<Seen>>,
+    /// Once it has been [entrusted](hawser_model::Action::Entrust), the privileges that its last save took away.
+    #[serde(with = "Added::<7132>")]
+    pub withheld: Option<Box<Privileges>>,
 }
 
 /// A version that was renamed to make way for its successor, and goes on as a file of its own.
@@ -424,6 +427,7 @@ impl Branch {
             restored_as: None,
             spellings: Vec::new(),
             renamed_from: None,
+            withheld: None,
         }
     }
 

@@ -1,6 +1,6 @@
 //! Saves. The first that is made from a version continues its branch, and each later one forks, so none replaces another unseen.
 
-use hawser_model::{Attrs, Barriers, Body, Lamport, Time, VersionId};
+use hawser_model::{Attrs, Barriers, Body, Lamport, Privileges, Time, VersionId};
 
 use crate::object::{Branch, NoteKind, Object, OldVersion, Version};
 use crate::{Context, Outcome};
@@ -36,6 +36,7 @@ pub(crate) fn advance(branch: &mut Branch, new: Version, context: &Context) -> O
     // The old version stays dismissed, so the deleter sees nothing until the new bytes arrive.
     branch.doubts.clear();
     (branch.head, branch.absence) = (new, None);
+    branch.withheld.iter_mut().for_each(|it| **it = Privileges::take(&mut branch.attrs));
     // An author who knew of the move goes on to say so.
     branch.trail.iter_mut().for_each(|trail| trail.has_strayed = true);
     let Some(removal) = removal else { return Outcome::Applied };
@@ -55,6 +56,7 @@ pub(crate) fn fork<'a>(
 ) -> &'a mut Branch {
     let sibling = &object.branches[seen.branch];
     let mut fork = Branch::new(sibling.place.clone(), context.arrival, attrs, new);
+    fork.withheld = sibling.withheld.as_ref().map(|_| Privileges::take(&mut fork.attrs).into());
     fork.guarding = sibling.guarding.for_fork();
     fork.fork = Some((fork.head.id, seen.position()));
     fork.pinned_from = sibling.pinned_from.clone();

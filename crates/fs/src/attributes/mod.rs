@@ -4,7 +4,9 @@ pub(crate) mod change_times;
 mod membership;
 pub(crate) mod opening_up;
 
-use hawser_model::{ACCESS_ACL, Acl, AttrChange, Attrs, Body, DEFAULT_ACL, Kind, Seen, Time, is_linux_xattr};
+use hawser_model::{
+    ACCESS_ACL, Acl, AttrChange, Attrs, Body, CAPABILITY_XATTR, DEFAULT_ACL, Kind, Seen, Time, is_linux_xattr,
+};
 use hawser_site::{Family, Lock, Mode, View};
 use hawser_tree::{Call, CallError, Ino, Item};
 
@@ -22,7 +24,6 @@ use crate::{Access, Caller, Edit, Errno, FileSystem, HandleId, Result};
 
 /// Reads as `tentative` or `committed`. It is not listed, so copies do not carry it.
 pub const STATE_XATTR: &[u8] = b"user.hawser.state";
-const CAPABILITY_XATTR: &[u8] = b"security.capability";
 
 const SET_UID: u16 = 0o4000;
 pub(crate) const SET_GID: u16 = 0o2000;

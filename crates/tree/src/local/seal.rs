@@ -4,7 +4,8 @@
 //! the operations, put through the rules, give the faces that the draft already had.
 
 use hawser_model::{
-    AccessChange, Action, AttrChange, Barriers, Lamport, Level, ObjectId, Op, Passage, Place, Seen,
+    AccessChange, Action, AttrChange, Barriers, Lamport, Level, ObjectId, Op, Passage, Place, Privileges,
+    Seen,
 };
 use hawser_rules::is_backup_of;
 
@@ -356,6 +357,8 @@ impl Tree<'_> {
                 None => emit(seen, Action::SetAttrs(changes)),
             }
         }
+        let entrusted = slot.shown_before().filter(|_| view.level() >= Level::ENTRUSTED_VERSIONS);
+        entrusted.and_then(|before| entrustment(before, &face)).into_iter().for_each(|it| emit(seen, it));
         (slot, Some(face))
     }
 
@@ -396,4 +399,12 @@ impl Tree<'_> {
         refresh_arrivals(id, &mut record);
         self.store(id, record);
     }
+}
+
+/// For a file that has privileges, if its bytes, its mode or those have changed. A new mode repeats the set-id bits.
+fn entrustment(before: &Face, now: &Face) -> Option<Action> {
+    let meant = Some(Privileges::of(&now.attrs)).filter(|it| !it.is_empty() && !now.is_directory())?;
+    let is_same = (before.seen, before.attrs.mode) == (now.seen, now.attrs.mode)
+        && Privileges::of(&before.attrs) == meant;
+    (!is_same).then(|| Action::Entrust(meant.into()))
 }

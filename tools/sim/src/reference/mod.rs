@@ -11,8 +11,8 @@ mod show;
 use std::collections::BTreeMap;
 
 use hawser_model::{
-    Attrs, Barriers, Body, Entry, Genesis, Lamport, Name, ObjectId, Passage, Place, Seen, SiteId, Time,
-    VersionId,
+    Attrs, Barriers, Body, Entry, Genesis, Lamport, Name, ObjectId, Passage, Place, Privileges, Seen, SiteId,
+    Time, VersionId,
 };
 use hawser_tree::ConflictKind;
 
@@ -45,6 +45,8 @@ struct Line {
     arrival: Deed,
     /// The order of the last arrival that the primary has had yield its name.
     yielded: Option<usize>,
+    /// Once it has been entrusted with privileges, those that its last save took away.
+    withheld: Option<Privileges>,
     /// The name that it wanted, if it is a pinned copy.
     pinned_from: Option<Name>,
     /// Who began it by a save on a forgotten version.
@@ -258,6 +260,7 @@ impl Reference {
             spellings: Vec::new(),
             arrival,
             yielded: None,
+            withheld: None,
             pinned_from: None,
             assumed_owner: None,
             relied_on: Barriers::new(),

@@ -1,7 +1,7 @@
 //! What each operation does to a tree that may not be as its author saw it.
 
 use hawser_model::{
-    Absence, Action, AttrChange, Attrs, Lamport, ObjectId, Op, Passage, Place, Seen, VersionId,
+    Absence, Action, AttrChange, Attrs, Lamport, ObjectId, Op, Passage, Place, Privileges, Seen, VersionId,
 };
 use hawser_tree::ConflictKind::{self, *};
 
@@ -119,12 +119,13 @@ impl Reference {
             Action::Write { version, body, mtime } => {
                 let forks = line.head != seen.version;
                 let twin = self.twin(&line.place, seen.object, body, deed).filter(|_| !is_known);
-                let attrs = twin.unwrap_or(attrs);
+                let mut attrs = twin.unwrap_or(attrs);
                 let index =
                     if forks { self.begin_line(line.object, *version, line.place, deed) } else { index };
                 self.lines[index].fork = if forks { Some(*version) } else { line.fork };
                 self.lines[index].pinned_from = line.pinned_from;
                 self.lines[index].journeys = line.journeys;
+                self.lines[index].withheld = line.withheld.map(|_| Privileges::take(&mut attrs));
                 self.lines[index].spellings = line.spellings;
                 self.lines[index].assumed_owner = if is_known { line.assumed_owner } else { Some(deed.uid) };
                 self.add_version(
@@ -277,6 +278,18 @@ impl Reference {
                 self.lines[index].losses.retain(|loss| *loss != (*site, *seconds));
                 self.lines[index].records.retain(|(_, by), time| (by, time.parts().0) != (site, *seconds));
                 Rule::Close
+            }
+            Action::Entrust(meant) => {
+                let withheld = self.lines[index].withheld.get_or_insert_default().clone();
+                self.set_attrs(index, *seen, attrs.uid, &Privileges::removal(), deed);
+                if let Some(version) = self.versions.get_mut(&seen.version).filter(|_| is_known) {
+                    version.attrs = attrs;
+                    let is_own = (version.made.site, version.made.lamport) == (deed.site, deed.lamport);
+                    if line.head == seen.version && is_own {
+                        withheld.give_back(meant, &mut version.attrs);
+                    }
+                }
+                Rule::SetAttrs
             }
             Action::Yield => {
                 if deed.ashore && line.head == seen.version {

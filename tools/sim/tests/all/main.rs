@@ -13,6 +13,7 @@ mod locks;
 mod logs;
 mod missing;
 mod privacy;
+mod privileges;
 mod reclaiming;
 mod refusals;
 mod rejoining;

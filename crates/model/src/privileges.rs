@@ -1,0 +1,69 @@
+//! What a program gains by being run from a file: the set-id bits, and Linux's capabilities.
+//!
+//! They are given to bytes that somebody has seen, so on one machine a write takes them away. [`crate::Action::Entrust`] does
+//! that for a write at another site.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AttrChange, Attrs};
+
+/// The extended attribute that holds a file's capabilities.
+pub const CAPABILITY_XATTR: &[u8] = b"security.capability";
+
+const SET_ID: u16 = 0o6000;
+
+/// A file's privileges, with the user and group that they stand for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Privileges {
+    set_id: u16,
+    uid: u32,
+    gid: u32,
+    capabilities: Option<Vec<u8>>,
+}
+
+impl Privileges {
+    /// Those of a file with `attrs`.
+    pub fn of(attrs: &Attrs) -> Self {
+        let capabilities = attrs.xattrs.get(CAPABILITY_XATTR).cloned();
+        Self { set_id: attrs.mode & SET_ID, uid: attrs.uid, gid: attrs.gid, capabilities }
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.set_id == 0 && self.capabilities.is_none()
+    }
+
+    /// The changes that take all away.
+    pub fn removal() -> [AttrChange; 2] {
+        [AttrChange::LimitMode(!SET_ID), AttrChange::Xattr { name: CAPABILITY_XATTR.into(), value: None }]
+    }
+
+    /// Takes all from `attrs`, and hands them back.
+    pub fn take(attrs: &mut Attrs) -> Self {
+        let taken = Self::of(attrs);
+        attrs.apply_all(&Self::removal());
+        taken
+    }
+
+    /// Gives back to `attrs` those of these that are also `meant`, unless the file has changed hands.
+    pub fn give_back(&self, meant: &Self, attrs: &mut Attrs) {
+        if [self, meant].iter().all(|it| (it.uid, it.gid) == (attrs.uid, attrs.gid)) {
+            attrs.mode |= self.set_id & meant.set_id;
+            if let Some(value) = self.capabilities.clone().filter(|_| self.capabilities == meant.capabilities)
+            {
+                attrs.xattrs.insert(CAPABILITY_XATTR.into(), value);
+            }
+        }
+    }
+}
+
+#[test]
+fn only_what_both_have_is_given_back_and_only_to_the_same_owner() {
+    for (meant, mode) in [((0o6755, 1), 0o4755), ((0o2755, 1), 0o755), ((0o4755, 2), 0o755)] {
+        let mut attrs = Attrs::new(0o4755, 1, 20);
+        attrs.xattrs.insert(CAPABILITY_XATTR.into(), vec![1]);
+        Privileges::take(&mut attrs)
+            .give_back(&Privileges::of(&Attrs::new(meant.0, meant.1, 20)), &mut attrs);
+        assert_eq!(attrs, Attrs::new(mode, 1, 20), "{meant:?}");
+    }
+}
