@@ -50,6 +50,8 @@ impl Level {
     pub const VOID_NEWCOMERS: Self = Self(5);
     /// Adds [`crate::Action::Entrust`].
     pub const ENTRUSTED_VERSIONS: Self = Self(5);
+    /// Adds the rows by which `stat` gives a new change time to what a merge of large directories has renamed.
+    pub const DATES_OF_MERGES: Self = Self(5);
 }
 
 /// What a program, or a whole site, can work with. It is in every greeting, so it never gains a field.

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use hawser_model::{Moment, NameRules, Origin, VersionId};
+use hawser_model::{Added, Moment, NameRules, Origin, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::history::versions::Overlay;
@@ -31,6 +31,9 @@ pub(crate) struct Header {
     pub totals: Totals,
     pub overlay: Overlay,
     pub regime: Regime,
+    /// Some directories are marked as having [renamed things](crate::shown::renamed) that have yet to be found.
+    #[serde(with = "Added::<6413>")]
+    pub has_marks: bool,
 }
 
 /// Figures for the whole tree, kept up to date with each change.

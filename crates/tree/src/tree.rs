@@ -52,6 +52,7 @@ impl<'a> Tree<'a> {
             clock_ms: 0,
             new_until_ms: 0,
             shared_places: 0,
+            has_marks: false,
             totals,
             overlay,
             regime,

@@ -4,21 +4,25 @@
 //! **No command reads more than a slice of a folder for this.** A place that a command has touched is compared with
 //! what it was. Directories that merge or part rename things that were not touched, so they leave a [`Walk`], which
 //! the command begins and ticks finish. For example, two copies of an archive merge at once, and a drawing that differs
-//! between them has its conflict name at once. Its change time may follow some seconds later, and is the time of that.
+//! between them has its conflict name at once. Until the walks have ended, a [`Mark`] on each directory lets `stat` give that time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hawser_model::{Name, ObjectId, codec};
+use hawser_model::{Level, Name, ObjectId, Time, codec};
 use serde::{Deserialize, Serialize};
 
+use crate::shown::face::Face;
 use crate::shown::index::name_key;
 use crate::shown::record::Record;
-use crate::storage::{Key, Remembered, Table, decode_row, side_by_side};
+use crate::storage::{Key, Remembered, Table, decode_row, load, side_by_side};
 use crate::view::{Directory, Thing};
-use crate::{Event, Ino, Tree, View, part_size};
+use crate::{Ascent, Event, Ino, Tree, View, part_size};
 
 /// This begins the rows of `Table::Meta` that hold the walks, by a hash of their members.
 const ROW: &[u8] = b"walk";
+
+/// This begins those that hold the marks, by their directories.
+const MARK_ROW: &[u8] = b"yet to be dated";
 
 /// The most names that one command looks at, which takes about 10 ms.
 const SLICE: u64 = 512;
@@ -26,6 +30,7 @@ const SLICE: u64 = 512;
 const NAMES_PER_MS: u64 = 10;
 
 /// A search of directories that are or were merged, for what has another name together than apart.
+/// A walk of one directory dates all that is beneath it.
 #[derive(Serialize, Deserialize)]
 struct Walk {
     /// In order of their ids.
@@ -42,10 +47,28 @@ impl Walk {
     }
 }
 
+/// When a directory has merged or parted, if the walks did not end with that command.
+#[derive(Default, Serialize, Deserialize)]
+struct Mark {
+    merged: Option<Time>,
+    /// Nothing shows any more which things were conflict copies, so all beneath it count as renamed.
+    parted: Option<Time>,
+}
+
+fn mark_key(dir: ObjectId) -> Key {
+    Key::new().bytes(MARK_ROW).version(dir.0)
+}
+
 impl Tree<'_> {
     /// For the end of a command.
     pub(crate) fn date_renamed_things(&mut self) {
         let (before, after) = (View::new(self.txn.below()), self.view());
+        let escaped = Vec::from_iter(
+            self.touched
+                .places()
+                .take_while(|_| before.header.has_marks)
+                .flat_map(|place| before.parted_directories_at(place.parent, &place.name)),
+        );
         let any_merged = before.header.shared_places + after.header.shared_places > 0;
         let places = BTreeSet::from_iter(self.touched.places_with_rivals(&after, any_merged));
         let (mut renamed, mut was_merged, mut is_merged) =
@@ -78,10 +101,46 @@ impl Tree<'_> {
             is_merged.extend(are);
         }
         renamed.into_iter().for_each(|id| self.date(id));
+        escaped.into_iter().for_each(|(dir, at)| self.mark_parted(dir, at));
         if was_merged != is_merged {
             was_merged.symmetric_difference(&is_merged).for_each(|members| self.begin_walk(members.clone()));
             self.walk(SLICE);
+            if self.view().is_dating() && self.view().level() >= Level::DATES_OF_MERGES {
+                self.leave_marks(&was_merged, &is_merged);
+            }
         }
+    }
+
+    fn leave_marks(&mut self, was_merged: &BTreeSet<Vec<ObjectId>>, is_merged: &BTreeSet<Vec<ObjectId>>) {
+        let now = self.now;
+        is_merged
+            .difference(was_merged)
+            .flatten()
+            .for_each(|dir| self.mark(*dir, |it| it.merged = Some(now)));
+        let group_of = BTreeMap::from_iter(
+            is_merged.iter().enumerate().flat_map(|(at, all)| all.iter().map(move |dir| (dir, at))),
+        );
+        for members in was_merged.difference(is_merged) {
+            let filled = Vec::from_iter(members.iter().filter(|dir| self.view().holds_anything(**dir)));
+            if filled
+                .windows(2)
+                .any(|two| group_of.get(two[0]).is_none_or(|it| Some(it) != group_of.get(two[1])))
+            {
+                filled.into_iter().for_each(|dir| self.mark_parted(*dir, now));
+            }
+        }
+    }
+
+    fn mark_parted(&mut self, dir: ObjectId, at: Time) {
+        self.mark(dir, |it| it.parted = it.parted.max(Some(at)));
+        self.begin_walk(vec![dir]);
+    }
+
+    fn mark(&mut self, dir: ObjectId, change: impl FnOnce(&mut Mark)) {
+        let mut mark = load(self.view().rows, Table::Meta, mark_key(dir)).unwrap_or_default();
+        change(&mut mark);
+        self.txn.put(Table::Meta, mark_key(dir), &mark);
+        self.header.has_marks = true;
     }
 
     /// For a tick.
@@ -94,7 +153,7 @@ impl Tree<'_> {
     }
 
     fn begin_walk(&mut self, members: Vec<ObjectId>) {
-        let walk = Walk { members, member: 1, after: None };
+        let walk = Walk { member: usize::from(members.len() > 1), members, after: None };
         self.txn.put(Table::Meta, walk.key(), &walk);
     }
 
@@ -108,7 +167,17 @@ impl Tree<'_> {
             let from = walk.after.as_ref().map_or(prefix.clone(), |key| name_key(member, key).successor());
             let rows = view.rows.scan(Table::Names, prefix.as_ref(), from.as_ref()).take(names as usize);
             let keys = Vec::from_iter(rows.map(|(key, _)| Key::split_object(&key).1.to_vec()));
-            let things = Vec::from_iter(keys.iter().flat_map(|key| view.shared_by(&walk, key)));
+            let (mut things, mut all) = (Vec::new(), Vec::new());
+            for key in &keys {
+                match walk.members.len() {
+                    1 => all.extend(
+                        view.tenants(&walk.members, key)
+                            .iter()
+                            .map(|it| (it.object, it.ino, view.is_directory(it.object))),
+                    ),
+                    _ => things.extend(view.shared_by(&walk, key)),
+                }
+            }
 
             walk.after = keys.last().filter(|_| keys.len() as u64 == names).cloned();
             walk.member += usize::from(walk.after.is_none());
@@ -118,12 +187,21 @@ impl Tree<'_> {
                 false => self.txn.delete(Table::Meta, walk.key()),
             }
             merged_directories(&things).for_each(|members| self.begin_walk(members));
-            for thing in &things {
-                for face in thing.faces.iter().filter(|face| face.place.name != thing.name) {
-                    self.date(face.seen.object);
-                    self.touched.add(Event::Inode(face.ino));
+            all.extend(things.iter().flat_map(renamed_in).map(|face| (face.seen.object, face.ino, false)));
+            for (id, ino, descends) in all {
+                self.date(id);
+                self.touched.add(Event::Inode(ino));
+                if descends {
+                    self.begin_walk(vec![id]);
                 }
             }
+        }
+        if self.header.has_marks && !self.view().is_dating() {
+            let marks = Vec::from_iter(
+                self.view().rows.scan(Table::Meta, MARK_ROW, MARK_ROW).map(|(key, _)| key.to_vec()),
+            );
+            marks.into_iter().for_each(|key| self.txn.delete(Table::Meta, key));
+            self.header.has_marks = false;
         }
     }
 }
@@ -132,6 +210,45 @@ impl View<'_> {
     /// Whether some renamed things may have yet to get their change time.
     pub(crate) fn is_dating(&self) -> bool {
         self.rows.scan(Table::Meta, ROW, ROW).next().is_some()
+    }
+
+    /// The least change time of a thing that a walk may have yet to date. It reads one row for each directory above it.
+    pub(crate) fn date_to_come(&self, thing: &Thing) -> Option<Time> {
+        let has_foreign_rival = |face: &Face| {
+            let (parent, key) = (face.place.parent, self.key(&face.place.name));
+            self.directory_of(parent).is_some_and(|dir| {
+                self.tenants(&dir.members, &key).len() > self.tenants(&[parent], &key).len()
+            })
+        };
+        let date = |face: &Face| {
+            let Mark { merged, parted } = self.latest_marks(face.place.parent);
+            parted.max(merged.filter(|_| face.place.name != thing.name && has_foreign_rival(face)))
+        };
+        thing.faces.iter().take_while(|_| self.header.has_marks).filter_map(date).max()
+    }
+
+    /// Of `dir` and the directories above it.
+    fn latest_marks(&self, mut dir: ObjectId) -> Mark {
+        let (mut latest, mut ascent) = (Mark::default(), Ascent::default());
+        while dir != ObjectId::ROOT
+            && let Some(above) = self.decoded(ascent.pass(dir)).shown().last().map(|it| it.place.parent)
+        {
+            let Mark { merged, parted } = load(self.rows, Table::Meta, mark_key(dir)).unwrap_or_default();
+            latest = Mark { merged: merged.max(latest.merged), parted: parted.max(latest.parted) };
+            dir = above;
+        }
+        latest
+    }
+
+    /// The directories at a place beneath one that has parted, and when that was. One that is moved takes that along.
+    fn parted_directories_at(&self, parent: ObjectId, name: &Name) -> Vec<(ObjectId, Time)> {
+        let dirs =
+            self.tenants(&[parent], &self.key(name)).into_iter().filter(|it| self.is_directory(it.object));
+        dirs.filter_map(|it| Some((it.object, self.latest_marks(parent).parted?))).collect()
+    }
+
+    fn is_directory(&self, id: ObjectId) -> bool {
+        self.decoded(id).shown().last().is_some_and(Face::is_directory)
     }
 
     fn next_walk(&self) -> Option<Walk> {
@@ -153,6 +270,10 @@ impl View<'_> {
             false => Vec::new(),
         }
     }
+}
+
+fn renamed_in(thing: &Thing) -> impl Iterator<Item = &Face> {
+    thing.faces.iter().filter(|face| face.place.name != thing.name)
 }
 
 fn names_of(things: &[Thing]) -> BTreeMap<Ino, Name> {

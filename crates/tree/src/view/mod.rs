@@ -334,7 +334,11 @@ impl<'a> View<'a> {
             ino: thing.ino(),
             seen: leader.seen,
             mtime: listed.unwrap_or(leader.mtime),
-            ctime: listings.iter().map(|it| it.changed).fold(record.ctime, Time::max),
+            ctime: listings
+                .iter()
+                .map(|it| it.changed)
+                .chain(self.date_to_come(thing))
+                .fold(record.ctime, Time::max),
             atime: record.atime.unwrap_or(leader.mtime),
             author: leader.author.site,
             is_copy: thing.is_copy(),

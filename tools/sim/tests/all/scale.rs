@@ -67,11 +67,14 @@ fn commands_read_as_many_rows_among_five_thousand_files_as_among_ten() {
     assert_eq!(reads(5_000), reads(10));
 }
 
-/// Two folders with so many `files` each merge, and every tenth file differs. Returns the most rows that a command reads.
-fn reads_of_merging(files: usize) -> u64 {
+fn find(site: &Replica, dir: Ino, name: &str) -> Ino {
+    View::new(&site.rows).lookup(dir, &Name::new(name).unwrap()).unwrap().ino
+}
+
+/// A site and the primary that have each renamed a folder to `archive`, and the site as it was before that.
+/// Each folder has so many `files`, and every tenth differs.
+fn about_to_merge(files: usize) -> (Replica, Replica, Replica) {
     let (mut site, mut primary) = (Replica::new(VICTIM), Replica::new(PRIMARY));
-    let find =
-        |site: &Replica, dir, name| View::new(&site.rows).lookup(dir, &Name::new(name).unwrap()).unwrap().ino;
     let call = |site: &mut Replica, call| {
         site.execute(&Command::Call { uid: 0, call }).unwrap();
         site.execute(&Command::Seal).unwrap();
@@ -88,15 +91,26 @@ fn reads_of_merging(files: usize) -> u64 {
     }
     site.trade(&mut primary);
     site.execute(&Command::Land(View::new(&site.rows).wants(None).map(|want| want.seen).collect())).unwrap();
+    let unaware = site.clone();
     for (site, top) in [(&mut site, "ours"), (&mut primary, "theirs")] {
         let (from, to, mode) = (at(Ino::ROOT, top), at(Ino::ROOT, "archive"), RenameMode::Replace);
         call(site, Call::Rename { from, to, mode, basis: None, remover: None, just_closed: false });
     }
+    (site, primary, unaware)
+}
 
-    const MERGED_AT: Time = Time(1);
-    let said = site.clone().trade(&mut primary).into_iter();
-    let mut commands =
-        said.filter_map(|said| if let Message::Batch(it) = said { Some(Command::ingest(it)) } else { None });
+/// What `site` takes in when it trades with `primary`.
+fn news(site: &mut Replica, primary: &mut Replica) -> impl Iterator<Item = Command> + use<> {
+    let said = site.trade(primary).into_iter();
+    said.filter_map(|said| if let Message::Batch(it) = said { Some(Command::ingest(it)) } else { None })
+}
+
+const MERGED_AT: Time = Time(1);
+
+/// The most rows that a command reads for that.
+fn reads_of_merging(files: usize) -> u64 {
+    let (mut site, mut primary, _) = about_to_merge(files);
+    let mut commands = news(&mut site.clone(), &mut primary);
     let mut most = 0;
     while let Some(command) = commands
         .next()
@@ -114,6 +128,44 @@ fn reads_of_merging(files: usize) -> u64 {
     assert_eq!(items.len(), files + files / 10);
     assert!(items.iter().all(|item| item.is_copy == (item.ctime == MERGED_AT)));
     most
+}
+
+#[test]
+fn what_large_folders_rename_has_its_change_time_before_any_tick() {
+    const PARTED_AT: Time = Time(2);
+    let (mut site, mut primary, mut unaware) = about_to_merge(2_000);
+    let run = |site: &mut Replica, now, command: &Command| {
+        let executed = execute(&site.rows, now, command);
+        executed.reply.unwrap();
+        site.rows.apply(executed.changes);
+    };
+    let finish = |site: &mut Replica, now| {
+        while View::new(&site.rows).needs_ticks() {
+            run(site, now, &Command::Tick { elapsed_ms: 50 });
+        }
+    };
+    let stat = |site: &Replica, ino| View::new(&site.rows).stat(ino).unwrap();
+    let ours = stat(&site, find(&site, Ino::ROOT, "archive"));
+    news(&mut unaware, &mut primary).for_each(|command| run(&mut site, MERGED_AT, &command));
+    let deck = find(&site, ours.ino, "deck");
+    let mut items = Vec::from_iter(View::new(&site.rows).list_all(deck).map(|it| stat(&site, it.ino)));
+    assert!(items.iter().all(|item| item.is_copy == (item.ctime == MERGED_AT)));
+    finish(&mut site, MERGED_AT);
+
+    // The primary renames its folder without having heard of ours, and one file's rival is then deleted at once.
+    items.retain(|item| item.is_copy);
+    let (from, to, mode) = (at(Ino::ROOT, "archive"), at(Ino::ROOT, "old"), RenameMode::Replace);
+    let rename = Call::Rename { from, to, mode, basis: None, remover: None, just_closed: false };
+    primary.execute(&Command::Call { uid: 0, call: rename }).unwrap();
+    news(&mut unaware, &mut primary).for_each(|command| run(&mut site, PARTED_AT, &command));
+    let is_dated = |site: &Replica| {
+        items.iter().map(|it| stat(site, it.ino)).all(|it| !it.is_copy && it.ctime == PARTED_AT)
+    };
+    assert!(is_dated(&site));
+    let theirs = find(&site, find(&site, Ino::ROOT, "old"), "deck");
+    run(&mut site, PARTED_AT, &Command::Call { uid: 0, call: Call::Unlink(at(theirs, "990"), None) });
+    finish(&mut site, PARTED_AT);
+    assert!(is_dated(&site));
 }
 
 #[test]
