@@ -230,7 +230,7 @@ impl Node {
             bursts: Default::default(),
             summaries,
             listed_conflicts: Default::default(),
-            clock: Default::default(),
+            clock: crate::clock::Clock::load(home.dir()).into(),
             lag: Default::default(),
             last_contacts: Default::default(),
             last_saves: Default::default(),

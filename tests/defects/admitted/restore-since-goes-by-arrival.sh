@@ -54,8 +54,10 @@ for site in oslo skarv; do
     [ -z "$(ls "$(mnt $site-1)/reports")" ] || shows "$site began again, and brought back: $(ls "$(mnt $site-1)/reports")"
 done
 
-# Two hours are meant to have passed. A node that has run through the step knows that they have not.
-must lab restart bergen-1
+# Two hours are meant to have passed. A node knows that they have not, unless its machine has been started since.
+must lab stop bergen-1
+must rm "$(data bergen-1)/clock"
+must lab start bergen-1
 must on bergen-1 restore "$B" --since 1h
 [ "$(ls "$B")" = second ] || shows "the office brought back: $(ls "$B")"
 holds
