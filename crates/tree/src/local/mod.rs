@@ -115,7 +115,9 @@ impl Tree<'_> {
         if later_saves == LaterSaves::Dropped {
             edit.mark_unlinked();
         }
-        let unread = edit.record_unread(call);
+        // A person has decided on a plan, for the very versions that it names. It is no editor's half of a save.
+        let unread =
+            Some(edit.record_unread(call)).filter(|_| later_saves == LaterSaves::Dropped).unwrap_or_default();
         let (strays, displaced) =
             (edit.tree.view().strays_among(unread), std::mem::take(&mut edit.displaced));
         edit.finish(journal);
