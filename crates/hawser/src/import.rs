@@ -40,9 +40,14 @@ pub(crate) fn import(args: Import) -> Result<()> {
             (_, true) => MirrorMode::Compare,
             _ => MirrorMode::Apply,
         };
-        return mirror(Client::ask(&data, &Request::Mirror(Mirror { source, to, mode }))?, mode);
+        let request = Request::Mirror(Mirror { source: source.clone(), to, mode });
+        return mirror(Client::ask_to_read(&data, &request, &source)?, mode);
     }
-    let client = Client::ask(&data, &Request::Import { directory: directory.clone(), to })?;
+    let request = Request::Import { directory: directory.clone(), to };
+    let client = match &directory {
+        Some(source) => Client::ask_to_read(&data, &request, source)?,
+        None => Client::ask(&data, &request)?,
+    };
     if directory.is_none() {
         client.feed(stdin())?;
     }

@@ -11,14 +11,13 @@ use std::rc::Rc;
 
 use hawser_model::{Attrs, Body, Name, ObjectId, Place, Special, Time};
 use hawser_tree::Companion;
-use rustix::fs::{Mode, OFlags};
 
-use crate::Error;
 use crate::handle::Handle;
 use crate::packer::{Found, MAX_PATH_BYTES, Packer};
+use crate::{Error, Loan};
 
-pub(crate) fn read(top: &Path, data: &Path, packer: &mut Packer) -> Result<(), Error> {
-    let (top, bounds) = open(top, data)?;
+pub(crate) fn read(top: &Path, loan: Option<Loan>, data: &Path, packer: &mut Packer) -> Result<(), Error> {
+    let (top, bounds) = open(top, loan, data)?;
     packer.add(describe(Path::new(""), &top)?, Body::Directory)?;
     let mut walk = Walk { bounds, packer, unread: Vec::new() };
     walk.list(top, Path::new(""))?;
@@ -50,16 +49,12 @@ impl Bounds {
     }
 }
 
-pub(crate) fn open(top: &Path, data: &Path) -> io::Result<(Handle, Bounds)> {
-    let (top, own) = (Handle::resolve(top)?, own_files(data)?);
+pub(crate) fn open(top: &Path, loan: Option<Loan>, data: &Path) -> io::Result<(Handle, Bounds)> {
+    let (top, own) = (Handle::resolve(top, loan)?, own_files(data)?);
     refuse_within(&top, &own)?;
-    fs::read_dir(top.path())?;
+    top.names()?;
     let device = top.stat.dev();
     Ok((top, Bounds { device, own }))
-}
-
-pub(crate) fn names<T: FromIterator<OsString>>(directory: &Handle) -> io::Result<T> {
-    fs::read_dir(directory.path())?.map(|entry| Ok(entry?.file_name())).collect()
 }
 
 /// The node's data directory and what is directly in it, such as its keys. They may have other names too.
@@ -69,10 +64,7 @@ fn own_files(data: &Path) -> io::Result<HashSet<(u64, u64)>> {
 }
 
 fn refuse_within(top: &Handle, own: &HashSet<(u64, u64)>) -> io::Result<()> {
-    let parent = |dir: &Handle| dir.child(OsStr::new("..")).ok().filter(|above| above.id() != dir.id());
-    if own.contains(&top.id())
-        || std::iter::successors(parent(top), parent).any(|dir| own.contains(&dir.id()))
-    {
+    if own.contains(&top.id()) || top.ids_above()?.iter().any(|dir| own.contains(dir)) {
         return Err(io::Error::other("it is this node's own data"));
     }
     Ok(())
@@ -108,7 +100,7 @@ impl Walk<'_> {
     fn list(&mut self, directory: Handle, path: &Path) -> Result<(), Error> {
         let directory = Rc::new(directory);
         let names =
-            names(&directory).or_else(|error| self.packer.problem(path, error).map(|()| Vec::new()))?;
+            directory.names().or_else(|error| self.packer.problem(path, error).map(|()| Vec::new()))?;
         let mut unreached = HashSet::<_>::from_iter(&names);
         for name in &names {
             if !unreached.contains(name) {
@@ -182,16 +174,9 @@ fn with_its_fellows(name: &OsStr) -> Vec<OsString> {
 }
 
 pub(crate) fn describe<'a>(path: &'a Path, handle: &Handle) -> io::Result<Found<'a>> {
-    let (stat, whole) = (&handle.stat, handle.path());
+    let stat = &handle.stat;
     let mut attrs = Attrs::new((stat.mode() & 0o7777) as u16, stat.uid(), stat.gid());
-    match xattr::list_deref(&whole) {
-        Err(error) if error.kind() == io::ErrorKind::Unsupported => {}
-        names => {
-            for name in names? {
-                attrs.xattrs.extend(xattr::get_deref(&whole, &name)?.map(|value| (name.into_vec(), value)));
-            }
-        }
-    }
+    attrs.xattrs.extend(handle.xattrs()?);
     Ok(Found {
         path,
         mtime: Time::from_parts(stat.mtime(), stat.mtime_nsec() as u32),
@@ -210,10 +195,8 @@ pub(crate) struct Steady<'a> {
 }
 
 impl<'a> Steady<'a> {
-    /// It does not wait for whoever holds a lease on the file.
     pub fn open(handle: &'a Handle) -> io::Result<Self> {
-        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        let file = File::from(rustix::fs::open(handle.path(), flags, Mode::empty())?);
+        let file = handle.open()?;
         Ok(Self { opened: file.metadata()?, file, listed: handle, group: &[] })
     }
 
@@ -263,7 +246,7 @@ mod tests {
         let [path, aside, secret] = ["file", "aside", "secret"].map(|name| dir.path().join(name));
         fs::write(&path, "first").unwrap();
         fs::write(&secret, "other").unwrap();
-        let listed = Handle::resolve(&path).unwrap();
+        let listed = Handle::resolve(&path, None).unwrap();
         let read = || Steady::open(&listed).and_then(io::read_to_string);
         fs::rename(&path, &aside).unwrap();
         std::os::unix::fs::symlink(&secret, &path).unwrap();
@@ -277,7 +260,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let [path, aside, secret] = ["work", "aside", "secret"].map(|name| dir.path().join(name));
         [&path, &secret].iter().for_each(|dir| fs::create_dir(dir).unwrap());
-        let parent = Rc::new(Handle::resolve(dir.path()).unwrap());
+        let parent = Rc::new(Handle::resolve(dir.path(), None).unwrap());
         let unread = Unread { parent, path: "work".into(), added: path.metadata().unwrap() };
         assert!(unread.reach().is_ok());
         fs::rename(&path, aside).unwrap();

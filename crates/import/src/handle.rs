@@ -1,15 +1,21 @@
 //! Reaching files by descriptor. Whoever owns a directory of the source can change what a path leads
 //! to at any moment, but not what a descriptor does.
+//!
+//! With a [`Loan`], the lender does whatever needs a right to the source.
 
-use std::ffi::OsStr;
+use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::ffi::OsStringExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxAttributes, StatxFlags};
+
+use crate::loan::{Loan, Question, Ticket};
 
 const MAX_SYMLINKS: usize = 40;
 
@@ -18,12 +24,40 @@ pub(crate) struct Handle {
     file: File,
     /// As it was when the handle was made.
     pub stat: Metadata,
+    lent: Option<(Arc<Loan>, Ticket)>,
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.lent.iter().for_each(|(loan, ticket)| loan.give_back(*ticket));
+    }
 }
 
 impl Handle {
     /// Follows only the links that root or this user made. Anybody else's could lead anywhere.
-    pub fn resolve(path: &Path) -> io::Result<Self> {
-        Self::new(CWD, OsStr::new("."))?.walk(path, &mut { MAX_SYMLINKS })
+    /// The lender of a `loan` has done that already.
+    pub fn resolve(path: &Path, loan: Option<Loan>) -> io::Result<Self> {
+        match loan {
+            Some(loan) => Self::borrow(loan.into(), &Question::Top),
+            None => Self::new(CWD, OsStr::new("."))?.walk(path, &mut { MAX_SYMLINKS }),
+        }
+    }
+
+    fn borrow(loan: Arc<Loan>, question: &Question) -> io::Result<Self> {
+        let (ticket, file) = loan.ask(question)?;
+        let file = file.ok_or(rustix::io::Errno::MFILE).map_err(io::Error::from);
+        let held = file.and_then(|file| Ok((file.metadata()?, file)));
+        let (stat, file) = held.inspect_err(|_| loan.give_back(ticket))?;
+        Ok(Self { file, stat, lent: Some((loan, ticket)) })
+    }
+
+    /// Fails once the lender has gone. What could not be reached since then may still be there.
+    pub fn check_loan(&self) -> Result<(), crate::Error> {
+        if self.lent.as_ref().is_some_and(|(loan, _)| loan.has_ended()) {
+            Err(crate::Error::Abandoned)
+        } else {
+            Ok(())
+        }
     }
 
     fn walk(self, path: &Path, links_left: &mut usize) -> io::Result<Self> {
@@ -42,17 +76,73 @@ impl Handle {
 
     /// What has this name in the directory. A link is not followed.
     pub fn child(&self, name: &OsStr) -> io::Result<Self> {
-        Self::new(&self.file, name)
+        match &self.lent {
+            Some((loan, ticket)) => {
+                Self::borrow(loan.clone(), &Question::Child(*ticket, name.as_bytes().into()))
+            }
+            None => Self::new(&self.file, name),
+        }
+    }
+
+    /// For reading. It does not wait for whoever holds a lease on the file.
+    pub fn open(&self) -> io::Result<File> {
+        if let Some((loan, ticket)) = &self.lent {
+            return Ok(loan.ask::<()>(&Question::Open(*ticket))?.1.ok_or(rustix::io::Errno::MFILE)?);
+        }
+        let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        Ok(rustix::fs::open(self.path(), flags, Mode::empty())?.into())
+    }
+
+    /// Those in the directory.
+    pub fn names(&self) -> io::Result<Vec<OsString>> {
+        if let Some((loan, ticket)) = &self.lent {
+            return Ok(loan.ask(&Question::Names(*ticket))?.0);
+        }
+        std::fs::read_dir(self.path())?.map(|entry| Ok(entry?.file_name())).collect()
+    }
+
+    pub fn xattrs(&self) -> io::Result<BTreeMap<Vec<u8>, Vec<u8>>> {
+        if let Some((loan, ticket)) = &self.lent {
+            return Ok(loan.ask(&Question::Xattrs(*ticket))?.0);
+        }
+        let (mut xattrs, path) = (BTreeMap::new(), self.path());
+        match xattr::list_deref(&path) {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => {}
+            names => {
+                for name in names? {
+                    xattrs.extend(xattr::get_deref(&path, &name)?.map(|value| (name.into_vec(), value)));
+                }
+            }
+        }
+        Ok(xattrs)
+    }
+
+    /// The [ids](Self::id) of the directories above this one.
+    pub fn ids_above(&self) -> io::Result<Vec<(u64, u64)>> {
+        if let Some((loan, ticket)) = &self.lent {
+            return Ok(loan.ask(&Question::IdsAbove(*ticket))?.0);
+        }
+        let parent = |dir: &Self| dir.child(OsStr::new("..")).ok().filter(|above| above.id() != dir.id());
+        Ok(std::iter::successors(parent(self), parent).map(|dir| dir.id()).collect())
+    }
+
+    pub fn duplicate(&self) -> io::Result<File> {
+        self.file.try_clone()
+    }
+
+    /// Where it is now, without links.
+    pub fn real_path(&self) -> io::Result<PathBuf> {
+        self.path().read_link()
     }
 
     fn new(dir: impl std::os::fd::AsFd, name: &OsStr) -> io::Result<Self> {
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
         let file = File::from(rustix::fs::openat(dir, name, flags, Mode::empty())?);
-        Ok(Self { stat: file.metadata()?, file })
+        Ok(Self { stat: file.metadata()?, file, lent: None })
     }
 
     /// A path that leads to this very thing, even if it is a link, for as long as the handle lasts.
-    pub fn path(&self) -> PathBuf {
+    fn path(&self) -> PathBuf {
         format!("/proc/self/fd/{}", self.file.as_raw_fd()).into()
     }
 
@@ -80,7 +170,7 @@ impl Handle {
     /// Where a link points.
     pub fn target(&self) -> io::Result<PathBuf> {
         let target = rustix::fs::readlinkat(&self.file, "", Vec::new())?;
-        Ok(std::ffi::OsString::from_vec(target.into_bytes()).into())
+        Ok(OsString::from_vec(target.into_bytes()).into())
     }
 
     /// Tells it from every other file on the machine.

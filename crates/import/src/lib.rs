@@ -10,6 +10,7 @@ mod attributes;
 mod directory;
 mod handle;
 mod header;
+mod loan;
 mod memory;
 mod mending;
 mod mirror;
@@ -27,6 +28,7 @@ use hawser_tree::{CallError, placeholder};
 use tokio::sync::{mpsc, watch};
 
 pub use header::{TAR_BLOCK_BYTES, tar_header};
+pub use loan::{Loan, lend};
 pub use mirror::{Mirror, Mirrored, Mode, mirror};
 use packer::{Batch, Packer};
 pub use report::Progress;
@@ -44,6 +46,8 @@ pub enum Source {
     Directory {
         /// The directory.
         path: PathBuf,
+        /// The right to read it, if that is not the node's own.
+        loan: Option<Loan>,
         /// The node's own data, which is never imported.
         data: PathBuf,
     },
@@ -112,7 +116,7 @@ pub async fn import(
     let reading = tokio::task::spawn_blocking(move || {
         let mut packer = Packer::new(reader, to, owner, matches!(source, Source::Tar(_)), sender);
         let read = match source {
-            Source::Directory { path, data } => directory::read(&path, &data, &mut packer),
+            Source::Directory { path, loan, data } => directory::read(&path, loan, &data, &mut packer),
             Source::Tar(stream) => archive::read(stream, &mut packer),
         };
         // What was read whole before an error is kept.

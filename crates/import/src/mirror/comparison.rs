@@ -7,7 +7,7 @@
 
 use std::cell::OnceCell;
 use std::collections::{BTreeSet, HashMap};
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -70,7 +70,7 @@ pub(super) fn compare(source: &Source, pass: &mut Pass) -> Result<(), Error> {
 impl Comparison<'_> {
     fn list(&mut self, directory: &Pending) -> Result<(), Error> {
         let handle = self.source.reach(&directory.path)?;
-        let names: BTreeSet<OsString> = directory::names(&handle)?;
+        let names = BTreeSet::from_iter(handle.names()?);
         for name in &names {
             let path = directory.path.join(name);
             if !self.pass.ledger.is_left_out(path.as_os_str().as_bytes()) {

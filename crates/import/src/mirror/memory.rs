@@ -77,9 +77,10 @@ impl Memory {
     pub fn open(
         data: &Path,
         mirror: &Mirror,
+        real_source: PathBuf,
         destination: impl Iterator<Item = ObjectId>,
     ) -> Result<Self, Error> {
-        let home = Home::find(data, mirror, destination).map_err(fjall::Error::Io)?;
+        let home = Home::find(data, mirror, real_source, destination).map_err(fjall::Error::Io)?;
         let path = &home.path;
         hawser_lsm::check_journals(path).map_err(fjall::Error::Io)?;
         let database = Database::builder(path).worker_threads(1).open();
@@ -228,8 +229,13 @@ impl Memory {
 
 impl Home {
     /// The destination itself goes before its name, which another directory may have had.
-    fn find(data: &Path, mirror: &Mirror, destination: impl Iterator<Item = ObjectId>) -> io::Result<Self> {
-        let sources = [PathBuf::from_iter(mirror.source.components()), mirror.source.canonicalize()?];
+    fn find(
+        data: &Path,
+        mirror: &Mirror,
+        real_source: PathBuf,
+        destination: impl Iterator<Item = ObjectId>,
+    ) -> io::Result<Self> {
+        let sources = [PathBuf::from_iter(mirror.source.components()), real_source];
         let (mirrors, by_name) = (data.join("mirrors"), names(&sources, &mirror.to));
         let mut all =
             destination.flat_map(|object| names(&sources, &("object", object))).chain(by_name.clone());

@@ -32,7 +32,7 @@ use self::stage::Stage;
 use self::steps::Step;
 use self::tally::Trust;
 use crate::report::{Extent, Finding, Ledger};
-use crate::{Error, Progress};
+use crate::{Error, Loan, Progress};
 
 /// What to mirror, and where to. Each such pair has a memory of its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,7 +103,7 @@ struct Pass {
 /// Dropping the future stops it.
 pub async fn mirror<F: Future<Output = HashSet<Ino>>>(
     site: &Site,
-    mirror: Mirror,
+    (mirror, loan): (Mirror, Option<Loan>),
     data: PathBuf,
     owner: (u32, u32),
     being_written: impl Fn() -> F,
@@ -113,8 +113,8 @@ pub async fn mirror<F: Future<Output = HashSet<Ino>>>(
     crate::mending::check_bucket(site).await?;
     let (own_site, (caller, mut messages)) = (site.clone(), mpsc::channel(1));
     let pass = tokio::task::spawn_blocking(move || {
-        let source = walk::Source::open(&mirror.source, &data)?;
-        let mut pass = Pass::new(own_site, mirror, &data, owner, caller)?;
+        let source = walk::Source::open(&mirror.source, loan, &data)?;
+        let mut pass = Pass::new(own_site, (mirror, source.top.real_path()?), &data, owner, caller)?;
         let outcome = walk::walk(&source, &mut pass);
         let counted = pass.count_end(outcome.is_ok());
         let outcome = outcome.and(counted).and_then(|()| match pass.mirror.mode {
@@ -139,7 +139,7 @@ pub async fn mirror<F: Future<Output = HashSet<Ino>>>(
 impl Pass {
     fn new(
         site: Site,
-        mirror: Mirror,
+        (mirror, real_source): (Mirror, PathBuf),
         data: &Path,
         owner: (u32, u32),
         caller: mpsc::Sender<Message>,
@@ -148,7 +148,8 @@ impl Pass {
         let destination =
             mirror.to.iter().try_fold(Ino::ROOT, |dir, name| Some(rows.lookup(dir, name).ok()?.ino));
         let members = destination.and_then(|dir| rows.tree().members_of(dir).ok()).unwrap_or_default();
-        let mut memory = Memory::open(data, &mirror, members.into_iter().map(|(seen, _)| seen.object))?;
+        let mut memory =
+            Memory::open(data, &mirror, real_source, members.into_iter().map(|(seen, _)| seen.object))?;
         let scratch = (mirror.mode != Mode::Apply).then(|| memory.begin_rehearsal()).transpose()?;
         let stage = Stage::new(site, scratch);
 

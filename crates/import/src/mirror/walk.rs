@@ -4,7 +4,7 @@
 //! and a move goes only from a name that is now vacant to one that was. What is neither is removed, after all else.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::ffi::{OsStr, OsString};
+use std::ffi::OsStr;
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -22,7 +22,7 @@ use crate::directory::{self, Bounds, Steady};
 use crate::handle::Handle;
 use crate::packer::{self, Found, LOG_MAGIC, MAX_PATH_BYTES};
 use crate::report::{Extent, Finding, HARD_LINK};
-use crate::{Error, attributes};
+use crate::{Error, Loan, attributes};
 
 /// The coarsest step of any file system's times.
 const TIME_STEP: Duration = Duration::from_secs(2);
@@ -36,7 +36,7 @@ const OPEN_DATABASE: &str =
 const NO_MEMORY: &str = "this node remembers no pass into this directory, so all that it lacks counts as new, and nothing is removed";
 
 pub(super) struct Source {
-    top: Handle,
+    pub top: Handle,
     pub bounds: Bounds,
 }
 
@@ -54,8 +54,8 @@ struct Walk<'a> {
 }
 
 impl Source {
-    pub fn open(path: &Path, data: &Path) -> io::Result<Self> {
-        directory::open(path, data).map(|(top, bounds)| Self { top, bounds })
+    pub fn open(path: &Path, loan: Option<Loan>, data: &Path) -> io::Result<Self> {
+        directory::open(path, loan, data).map(|(top, bounds)| Self { top, bounds })
     }
 
     /// Follows no link.
@@ -85,6 +85,7 @@ pub(super) fn walk(source: &Source, pass: &mut Pass) -> Result<(), Error> {
         walk.pass.excuse(&path, outcome)?;
     }
     walk.pass.flush()?;
+    source.top.check_loan()?;
     for (id, path) in &walk.missing {
         walk.pass.remove(path, *id)?;
     }
@@ -110,7 +111,7 @@ impl Walk<'_> {
             return Err(io::Error::other("it changed while it was read").into());
         }
         // In order, so that a pass takes the steps of its rehearsal.
-        let names: BTreeSet<OsString> = directory::names(&handle)?;
+        let names = BTreeSet::from_iter(handle.names()?);
         self.missing_here.clear();
         for known in self.pass.memory.within(directory.id)? {
             if let Some(name) = os_name(&known).filter(|name| !names.contains(*name)) {
@@ -154,6 +155,7 @@ impl Walk<'_> {
             }
         } else if known.is_none() {
             known = self.former_self(&thing, &handle)?.or_else(|| self.other_spelling(&thing));
+            handle.check_loan()?;
             if let Some(known) = &mut known {
                 self.pass.moved.insert(known.id);
                 // What is not shown could not be moved.
@@ -269,7 +271,7 @@ impl Walk<'_> {
         handle: &'h Handle,
     ) -> Result<impl Iterator<Item = bool> + use<'h>, Error> {
         Ok(self.pass.memory.within(id)?.into_iter().filter_map(|known| {
-            let stat = handle.child(os_name(&known)?).ok()?.stat;
+            let stat = &handle.child(os_name(&known)?).ok()?.stat;
             Some((stat.ino(), stat.mtime()) == (known.inode.number, known.mtime.parts().0))
         }))
     }

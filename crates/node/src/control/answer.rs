@@ -101,6 +101,7 @@ pub(super) async fn answer(
         | Request::Backup => {
             unreachable!("these have conversations of their own")
         }
+        Request::Loan => Err("only an administrator's import can lend its rights".into()),
         Request::Console => {
             let console = opened()?.console.as_ref();
             let none = "this node has no console\nhint: give `hawser serve` --http PORT";

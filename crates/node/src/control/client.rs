@@ -18,13 +18,31 @@ pub struct Client(UnixStream);
 impl Client {
     /// Sends `request` to the node in the data directory `dir`.
     pub fn ask(dir: &Path, request: &Request) -> Result<Self, Error> {
-        let mut stream = with_short_path(dir, UnixStream::connect).map_err(|error| match error.kind() {
+        Self::connect(dir)?.send(request)
+    }
+
+    /// Likewise, for a `request` that has the node read `source`. If only this process is root, it lends the node its rights.
+    pub fn ask_to_read(dir: &Path, request: &Request, source: &Path) -> Result<Self, Error> {
+        let mut client = Self::connect(dir)?;
+        let node = rustix::net::sockopt::socket_peercred(&client.0)
+            .map_err(|error| Error::NoAnswer(error.into()))?;
+        if rustix::process::geteuid().is_root() && !node.uid.is_root() {
+            client = client.send(&Request::Loan)?;
+            hawser_import::lend(source, &client.0).map_err(at(source))?;
+        }
+        client.send(request)
+    }
+
+    fn connect(dir: &Path) -> Result<Self, Error> {
+        with_short_path(dir, UnixStream::connect).map(Self).map_err(|error| match error.kind() {
             ErrorKind::NotFound if !crate::home::is_prepared(dir) => Error::NotPrepared(dir.to_owned()),
             ErrorKind::NotFound | ErrorKind::ConnectionRefused => Error::NotRunning(dir.to_owned()),
             _ => at(dir)(error),
-        })?;
-        stream.write_all(&frame(request)).map_err(Error::NoAnswer)?;
-        Ok(Self(stream))
+        })
+    }
+
+    fn send(mut self, request: &Request) -> Result<Self, Error> {
+        self.0.write_all(&frame(request)).map(|()| self).map_err(Error::NoAnswer)
     }
 
     /// Sends all of `input` after the request, in the background.

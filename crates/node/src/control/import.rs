@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use hawser_import::{Mirror, Progress, Source};
+use hawser_import::{Loan, Mirror, Progress, Source};
 use hawser_model::Name;
 use tokio::io::DuplexStream;
 use tokio::net::UnixStream;
@@ -22,7 +22,7 @@ pub(super) async fn converse(
     mut stream: UnixStream,
     caller: &Caller,
     node: &Starting,
-    directory: Option<PathBuf>,
+    directory: Option<(PathBuf, Option<Loan>)>,
     to: Vec<Name>,
 ) -> io::Result<()> {
     let (mut reader, mut writer) = stream.split();
@@ -44,14 +44,14 @@ pub(super) async fn converse(
 async fn import(
     node: &Starting,
     caller: &Caller,
-    directory: Option<PathBuf>,
+    directory: Option<(PathBuf, Option<Loan>)>,
     tar: DuplexStream,
     to: Vec<Name>,
     progress: &watch::Sender<Progress>,
 ) -> Result<Response, String> {
     let (node, owner) = admit(node, caller)?;
     let source = match directory {
-        Some(path) => Source::Directory { path, data: node.data.clone() },
+        Some((path, loan)) => Source::Directory { path, loan, data: node.data.clone() },
         None => Source::Tar(Box::new(SyncIoBridge::new(tar))),
     };
     conclude(hawser_import::import(&node.site, source, to, owner, progress).await)
@@ -60,7 +60,7 @@ async fn import(
 pub(super) async fn mirror(
     node: &Starting,
     caller: &Caller,
-    mirror: Mirror,
+    mirror: (Mirror, Option<Loan>),
     progress: &watch::Sender<Progress>,
 ) -> Result<Response, String> {
     let (node, owner) = admit(node, caller)?;
@@ -68,7 +68,7 @@ pub(super) async fn mirror(
     conclude(hawser_import::mirror(&node.site, mirror, data, owner, written, progress).await)
 }
 
-/// An import sets owners, and reads with the node's own rights.
+/// An import sets owners, and reads with the node's own rights unless the caller lends theirs.
 fn admit<'a>(node: &'a Starting, caller: &Caller) -> Result<(&'a Node, (u32, u32)), String> {
     if !caller.is_administrator() {
         return Err(ADMINISTRATORS_ONLY.to_owned());

@@ -165,6 +165,8 @@ pub enum Request {
     EndNotices(Vec<Name>),
     /// For administrators: sets which extensions are guarded beneath a directory. `*` stands for all.
     Guard(Vec<Name>, Vec<String>),
+    /// For administrators. A [`hawser_import::Loan`] follows, and then the import or the mirror that is to use it.
+    Loan,
 }
 
 /// What a node answers.

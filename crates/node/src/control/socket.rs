@@ -11,8 +11,9 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use hawser_import::Loan;
 use hawser_model::codec;
-use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, Interest};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::{JoinSet, block_in_place};
@@ -108,13 +109,18 @@ pub(super) async fn read_request(stream: &mut UnixStream) -> io::Result<Vec<u8>>
 }
 
 async fn converse(mut stream: UnixStream, caller: Caller, node: Starting) -> io::Result<()> {
-    let request = match codec::decode(&read_request(&mut stream).await?) {
+    let (mut request, mut loan) = (codec::decode(&read_request(&mut stream).await?), None);
+    if matches!(request, Ok(Request::Loan)) && caller.is_administrator() {
+        loan = Some(stream.async_io(Interest::READABLE, || Loan::receive(&stream)).await?);
+        request = codec::decode(&read_request(&mut stream).await?);
+    }
+    let request = match request {
         Ok(Request::Import { directory, to }) => {
-            return import::converse(stream, &caller, &node, directory, to).await;
+            return import::converse(stream, &caller, &node, directory.map(|path| (path, loan)), to).await;
         }
         Ok(Request::Mirror(mirror)) => {
             let progress = watch::Sender::default();
-            let pass = import::mirror(&node, &caller, mirror, &progress);
+            let pass = import::mirror(&node, &caller, (mirror, loan), &progress);
             return report_on(pass, || Response::Importing(progress.borrow().clone()), &mut stream).await;
         }
         Ok(Request::Bundle(work)) => {
