@@ -141,6 +141,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [The console](console.md)
 - [The console's key, and who else can hold its port](console-key.md)
 - [Who may reach the console, and how the service gets a low port](ports.md)
+- [What a void entry, a set-id bit and an import may reach, and what no system can keep out](trust.md)
 - [How little privilege the service needs](service.md)
 - [Usage and quotas, at no cost to a save](usage-and-quotas.md)
 

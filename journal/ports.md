@@ -1,7 +1,5 @@
 # Who may reach the console, and how the service gets a low port
 
-**Neither change has been compiled or run.** Only `rustfmt` has read them.
-
 ## The console (K59)
 
 `--http 0.0.0.0:7480`, which Prometheus needs, also offered the console. Its key then crossed the network in the clear.
@@ -31,14 +29,4 @@ The unit lacked `CAP_NET_BIND_SERVICE`, and the node binds its own port only aft
 Ends `service-cannot-use-low-ports`. The advice for K54 and K86 can now be followed under the package, but **both stay open** for ports from 1024 up.
 The examples still use 7480 and 7400. A port that systemd holds is free while its socket unit is stopped, so low defaults look like the better cure.
 
-## To do before this lands
-
-1. Build, and run `make lint` and the unit tests of `hawser-net` and `hawser-node`.
-2. Run both stories 20 times, and see them fail with 0ec16ca0. The console's story assumes that bergen-1 is 10.42.1.1. The other is already off the lists of known failures.
-3. Run the e2e tests `service` and `console`. Add checks that the binder has ended once the node listens, and that UDP is bound too.
-4. Try the binder under systemd itself, for the unit's filter of system calls.
-
-## Not begun
-
-- `service-cannot-mirror-private-folders`. A proposal: root's `hawser import` opens the source's files, and passes descriptors over the control socket. Then the right ends with the command.
-- `void-newcomer-takes-the-name`, K61, and the set-user-id bit that meets a colleague's save. Each changes what sites compute from the log, so each needs a level and the simulator.
+The binder has run with the unit's user and capabilities, but not under systemd's filter of system calls.

@@ -644,4 +644,12 @@ Seed 224 of the new `dry-run-differs-from-pass` was set apart as a known failure
 | `rebuilt-site-forgets-stale-editor` | Only the setup. It used up inode numbers with empty files that never reached the log, which such files now do, so it could not be tried. It now uses another site's folders. It still demands that the directory's number has changed | As strict, by an independent reading |
 
 The same reader judged the new control of `retiring-drops-version-of-absent-author` an allowed trade. It no longer covers a third site that is switched off and intact.
-| `missing-save-comes-back-from-old-disk` | While the save is missing, `wait` had to succeed. Now `wait --allow-missing` must, and plain `wait` must exit 1 and name the file | Awaits a verdict |
+
+## A wait fails while a version is missing
+
+| Test | Change | Verdict |
+|---|---|---|
+| `missing-save-comes-back-from-old-disk`, `recovered-site-holds-up-every-wait`, the retirement in `succession.rs`, the audit's finale of a missing version | While the save is missing, `wait` had to succeed. Now `wait --allow-missing` must, and plain `wait` must exit 1 and name the file | Awaits a verdict |
+| `damaged-save-at-primary-blocks-waits`, `damaged-save-at-primary-heals`, `damaged-unsent-save-blocks-fleet`, `recover-without-the-bytes-holds-up-the-fleet`, `removed-learner-leaves-unreadable-file`, `removing-a-silent-node-drops-only-copy`, `missing-fork-leaves-no-version`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence`, `bad-sector-hides-whole-of-last-save`, `mirror-brings-lost-file-back-in-the-open`, `mirror-takes-dismissed-loss-for-delete`, `mirror-takes-lost-file-for-deleted`, `lost-bytes-of-shown-version-block-fleet`, `backup-of-running-node-commits-missing-bytes`, `backup-restored-in-place-commits-missing-bytes`, `wait-after-restore-in-place-returns-early`, and the audit's settling | Waits after the loss get `--allow-missing`, which is exactly what `wait` did before | Awaits a verdict |
+| `Lab::settle` | It takes a wait that fails only for missing versions as done, as before | Awaits a verdict |
+| `restore-since-goes-by-arrival` | Only the setup. It stepped the clock and restarted the node, to stand for two hours that pass. A node now remembers a step until the next boot, so the story removes that memory too | Awaits a verdict |

@@ -37,7 +37,11 @@ and the past takes the pair for one move. Guessing the tie from equal bytes woul
 and a command that changes a name does that name's part of the walk first. At other times it costs the test of one field.
 
 **That was built in e7197a26, and undone.** `stat` followed every walk of every member, which is far more than linear in the members. With 1,500 merged folders (`many-merged-directories-stop-the-link`)
-a save took over 105 s to arrive, against 45 s at 0ec16ca0 beside it, in one run each under load. Its test went with it. K51 is open.
+a save took over 105 s to arrive, against 45 s at 0ec16ca0 beside it, in one run each under load.
+
+**The second cure marks the directories instead.** If the walks do not end with their command, each member gets one row, and `stat` reads one row for each directory above the file, whatever the number of members.
+Beneath a merged directory, a thing counts if it has another name than it wants and a rival from another member. Beneath a parted one everything counts, since nothing cheap says what had been a copy,
+and a walk stores that time. So the parting of large folders makes an incremental backup copy both again. The marks go when the last walk ends. The test is in `tools/sim/tests/all/scale.rs`, and it ends K51.
 
 ## Bugs that it ends
 

@@ -1,12 +1,8 @@
-# `wait` succeeded although a version was missing
+# `wait` succeeded although a version was missing, and `import` was silent on links and flags
+Status: fixed
 
-It printed a count and exited with 0, so a script went on with an older version of the file, against P17.
-Now it names up to 20 such files and exits with 1. `--allow-missing` gives the old status.
-
-**This is unfinished, and has not been compiled or run.** What is left:
-
-- `Lab::settle_among` and `Lab::wait` run plain `wait`, so they fail while a version is missing. Settling should allow that, also at a node of 0ec16ca0, which lacks the flag.
-- Tests that demand success meanwhile must demand the new outcome, as `missing-save-comes-back-from-old-disk` does. Likely ones are `damaged-save-at-primary-heals`, `damaged-unsent-save-blocks-fleet`,
-  `missing-fork-leaves-no-version`, `backup-fails-for-ever-after-lost-save`, `damage-beyond-a-thousand-files-blocks-waits`, the e2e tests in `succession.rs`, `tests/audit/finales.py` and `tools/check`.
-- A record in a directory that the caller cannot list is not counted, though the caller may be able to open the file by name.
-- A record counts even if `--site` does not name the site that made the save.
+**How it showed.** `wait` printed a count and exited with 0, so a script went on with an older version of the file, against P17. `import` said nothing of hard links or of `chattr` flags, against P36.
+**Fix.** `wait` names up to 20 such files and exits with 1, until the bytes come or the record is dismissed. `--allow-missing` gives the old status. It counts only saves of the sites that it waits for, in directories that the caller may enter.
+`import` lists hard links as remarks, and the flags immutable, append-only and no-dump as losses.
+**Not taken.** Exit 1 for a hard link would fail every pass of a mirror for good, though each name has its bytes. `FS_IOC_GETFLAGS` would show the flags that only tune a disk, but has to open every file at each pass, which breaks leases.
+**Tests.** `missing-save-comes-back-from-old-disk`, `recovered-site-holds-up-every-wait` and `import-is-silent-on-links-and-flags`.

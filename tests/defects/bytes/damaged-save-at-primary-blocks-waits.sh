@@ -16,5 +16,5 @@ pack=$(find "$(data bergen-1)/content/packs" -type f -size +3M | head -n 1)
 control || must dd if=/dev/urandom of="$pack" bs=512 seek=4096 count=1 conv=notrunc
 must lab start bergen; must lab heal
 
-on skarv-1 wait --timeout 40 || shows "hawser wait does not return aboard, for a version that no site has whole"
+on skarv-1 wait --allow-missing --timeout 40 || shows "hawser wait does not return aboard, for a version that no site has whole"
 holds

@@ -19,7 +19,7 @@ pack=$(find "$(data bergen-1)/content/packs" -type f -size +3M | head -n 1)
 control || must dd if=/dev/urandom of="$pack" bs=512 seek=4096 count=1 conv=notrunc
 must lab heal; must lab start bergen
 
-on skarv-1 wait --site bergen --timeout 60 || shows "hawser wait does not return aboard"
+on skarv-1 wait --allow-missing --site bergen --timeout 60 || shows "hawser wait does not return aboard"
 control && holds
 grep -q second "$S/hull.dwg" || shows "the vessel does not show the version before"
 on skarv-1 conflicts | grep -q lost-save || shows "no record says that a save is missing"
@@ -27,7 +27,7 @@ on skarv-1 conflicts | grep -q lost-save || shows "no record says that a save is
 
 must lab start terne
 for node in bergen-1 skarv-1; do
-    on "$node" wait --timeout 60 || shows "hawser wait does not return at $node once the bytes can be had"
+    on "$node" wait --allow-missing --timeout 60 || shows "hawser wait does not return at $node once the bytes can be had"
     [ "$(md5sum < "$(mnt "$node")/hull.dwg")" = "$whole" ] || shows "$node does not have the save"
     on "$node" conflicts | grep -q lost-save && shows "the record stays open at $node"
 done

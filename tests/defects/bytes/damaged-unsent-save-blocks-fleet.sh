@@ -16,9 +16,9 @@ pack=$(find "$(data skarv-1)/content/packs" -type f -size +3M | head -n 1)
 control || must dd if=/dev/urandom of="$pack" bs=512 seek=4096 count=1 conv=notrunc
 must lab start skarv; must lab heal
 
-on bergen-1 wait --timeout 60 || shows "hawser wait does not return at the primary, for a version that no site has whole"
+on bergen-1 wait --allow-missing --timeout 60 || shows "hawser wait does not return at the primary, for a version that no site has whole"
 control && holds
 grep -q first "$B/survey.raw" || shows "the office does not show the earlier version"
 on bergen-1 conflicts | grep -q lost-save || shows "no record says that a save is missing"
-on skarv-1 wait --timeout 60 || shows "hawser wait does not return aboard"
+on skarv-1 wait --allow-missing --timeout 60 || shows "hawser wait does not return aboard"
 holds

@@ -33,6 +33,6 @@ must lab exec bergen-2 ip link set lan0 down
 must within 60 lists down
 rm "$filler"
 on bergen-3 node remove 10.42.1.2:7400 --lose-files || shows "a dead node cannot be removed"
-on bergen-3 wait --timeout 60 || shows "the lost file holds the site up"
+on bergen-3 wait --allow-missing --timeout 60 || shows "the lost file holds the site up"
 [ ! -e "$(mnt bergen-3)/hull.dwg" ] || shows "a file is shown that no node has"
 holds

@@ -34,6 +34,6 @@ on bergen-3 node remove 10.42.1.2:7400 2>"$T/said" && shows "the node with the o
 grep -q -e --lose-files "$T/said" || shows "the removal failed for another reason: $(cat "$T/said")"
 rm "$filler"
 on bergen-3 node remove 10.42.1.2:7400 --lose-files || shows "a dead node cannot be removed"
-on bergen-3 wait --timeout 60 || shows "the lost file holds the site up"
+on bergen-3 wait --allow-missing --timeout 60 || shows "the lost file holds the site up"
 [ ! -e "$(mnt bergen-3)/hull.dwg" ] || shows "a file is shown that no node has"
 holds "the removal was refused until the administrator gave the file up"

@@ -22,7 +22,7 @@ else
     control || must truncate -s 400K "${packs[-1]}"
 fi
 must lab start skarv; must lab heal
-must on skarv-1 wait
+must on skarv-1 wait --allow-missing
 
 has_record() { on skarv-1 conflicts | grep -q lost-save; }
 control || must within 30 has_record

@@ -23,7 +23,7 @@ else
     control || must truncate -s 400K "${packs[-1]}"
 fi
 must lab start skarv; must lab heal
-must on skarv-1 wait
+must on skarv-1 wait --allow-missing
 
 on skarv-1 backup create "$T/backups" || holds "the backup says that it lacks something"
 must "$HAWSER" backup verify "$T/backups"

@@ -18,7 +18,7 @@ control && must dd if=/dev/urandom of="$S/film" bs=1M count=8 conv=fsync
 must lab stop skarv
 must dd if=/dev/zero of="$(find "$(data skarv-1)/content/packs" -type f -size +900k | sort | tail -n 1)" bs=4096 seek=100 count=1 conv=notrunc
 must lab start skarv; must lab heal
-must on skarv-1 wait
+must on skarv-1 wait --allow-missing
 
 cmp -i 800k "$T/survey" "$S/survey" && holds
 on skarv-1 verify --patience 1s >/dev/null 2>&1; verified=$?

@@ -25,7 +25,7 @@ for pack in glob.glob(sys.argv[1] + "/content/packs/*.pack"):
         data = data.replace(sector, bytes(512)) if "ONE_SECTOR" in os.environ else data.split(sector)[0].ljust(len(data), b"\0")
     open(pack, "r+b").write(data)' "$(data oslo-1)" "$T"/old/*
 must lab start oslo; must lab heal
-must on oslo-1 wait
+must on oslo-1 wait --allow-missing
 
 mkdir -m 700 "$T/old/private"; mv "$T/old/new" "$T/old/edited" "$T/old/private"
 pass || pass || holds "the pass says that something is wrong"

@@ -23,12 +23,12 @@ for pack in glob.glob(sys.argv[1] + "/content/packs/*.pack"):
     for name in sys.argv[2:]: data = data.split(open(name, "rb").read()[1000:1512])[0].ljust(len(data), b"\0")
     open(pack, "r+b").write(data)' "$(data oslo-1)" "$T"/old/*
 must lab start oslo; must lab heal
-must on oslo-1 wait
+must on oslo-1 wait --allow-missing
 for name in new edited; do control || must within 30 on oslo-1 resolve "$(mnt oslo-1)/archive/$name" --dismiss; done
 settle
 
 pass || holds "the pass says that something is wrong"
 pass --compare || holds "the comparison says that something is wrong"
-must on oslo-1 wait
+must on oslo-1 wait --allow-missing
 diff -rq "$T/old" "$(mnt oslo-1)/archive" || shows "a pass and the comparison exited 0, and the tree lacks what the source has"
 holds

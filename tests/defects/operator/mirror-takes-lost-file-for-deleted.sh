@@ -25,10 +25,10 @@ for pack in glob.glob(sys.argv[1] + "/content/packs/*.pack"):
         data = data.replace(sector, bytes(512)) if "ONE_SECTOR" in os.environ else data.split(sector)[0].ljust(len(data), b"\0")
     open(pack, "r+b").write(data)' "$(data oslo-1)" "$T"/old/*
 must lab start oslo; must lab heal
-must on oslo-1 wait
+must on oslo-1 wait --allow-missing
 
 pass || holds "the pass says that something is wrong"
 pass --compare || holds "the comparison says that something is wrong"
-must on oslo-1 wait
+must on oslo-1 wait --allow-missing
 diff -rq "$T/old" "$(mnt oslo-1)/archive" || shows "a pass and the comparison exited 0, and the tree lacks what the source has"
 holds

@@ -24,6 +24,6 @@ must lab heal
 cat "$S/survey.raw" >/dev/null
 on skarv-1 verify --patience 5s
 
-on bergen-1 wait --timeout 50 || shows "hawser wait does not return at the primary, for a version that no site has"
+on bergen-1 wait --allow-missing --timeout 50 || shows "hawser wait does not return at the primary, for a version that no site has"
 within 15 timeout 10 cmp "$(mnt bergen-1)/survey.raw" "$S/survey.raw" || shows "the two sites do not read the same file"
 holds "both sites read the same version"

@@ -20,7 +20,7 @@ for part in "$D"/*; do [ -e "$T/backup/${part##*/}" ] || cp -a "$part" "$T/backu
 must lab kill bergen; rm -rf "$D"/*; must cp -a "$T/backup"/* "$D/"; must lab heal
 launch bergen-1
 within 20 on bergen-1 status || holds "it refuses to start from that"
-on bergen-1 wait --timeout 30
+on bergen-1 wait --allow-missing --timeout 30
 is_whole() { cmp "$T/first" "$B/hull.dwg" || cmp "$T/second" "$B/hull.dwg"; }
-within 20 is_whole && on skarv-1 wait --timeout 20 && holds
-shows "$(on bergen-1 status "$B/hull.dwg" | head -n 1); $(cat "$B/hull.dwg" 2>&1 >/dev/null); at skarv: $(on skarv-1 wait --timeout 5 2>&1 | head -n 1)"
+within 20 is_whole && on skarv-1 wait --allow-missing --timeout 20 && holds
+shows "$(on bergen-1 status "$B/hull.dwg" | head -n 1); $(cat "$B/hull.dwg" 2>&1 >/dev/null); at skarv: $(on skarv-1 wait --allow-missing --timeout 5 2>&1 | head -n 1)"

@@ -17,7 +17,7 @@ for part in "$D"/*; do [ -e "$T/backup/${part##*/}" ] || cp -a "$part" "$T/backu
 must lab kill bergen; find "$D" ! -type d -delete; must cp -a "$T/backup"/* "$D/"; must lab heal
 launch bergen-1
 must within 60 on bergen-1 status
-must on bergen-1 wait --timeout 80
+must on bergen-1 wait --allow-missing --timeout 80
 cmp -s "$T/first" "$B/hull.dwg" || cmp -s "$T/second" "$B/hull.dwg" || shows "after the wait: $(cat "$B/hull.dwg" 2>&1 >/dev/null)"
 
 # The search reads through the whole tree, so the next start must not hold up a wait with another.
@@ -25,6 +25,6 @@ searches() { grep -c "files are a copy" "$(log bergen-1)"; }
 before=$(searches)
 kill $!; wait $!
 launch bergen-1
-must within 60 on bergen-1 wait --timeout 40
+must within 60 on bergen-1 wait --allow-missing --timeout 40
 [ "$(searches)" = "$before" ] || shows "an ordinary start was taken for a restore"
 holds

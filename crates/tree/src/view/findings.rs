@@ -77,9 +77,13 @@ impl View<'_> {
         found
     }
 
-    /// Where each of those records is, and which site saved its version.
+    /// Where each of those records is, and which site saved its version. One whose bytes have come here is about to be closed, and is left out.
     pub fn places_of_missing(&self) -> Vec<(At, SiteId)> {
-        self.missing_records().into_iter().map(|record| (record.at, record.by.site)).collect()
+        let lacked = self
+            .missing_records()
+            .into_iter()
+            .filter(|it| it.missing.is_some_and(|seen| !self.holds_bytes_of(seen)));
+        lacked.map(|record| (record.at, record.by.site)).collect()
     }
 
     /// The missing versions that `site` saved, and whose record is `at` a name.

@@ -56,6 +56,8 @@ fn the_units_node_keeps_no_privilege_and_serves_every_user() {
     );
     let (none, nobody) = ("\t0000000000000000", "\t65534".repeat(4));
     assert_eq!(sh("/", &rights), format!("CapAmb:{none}\nCapPrm:{none}\nGid:{nobody}\nUid:{nobody}\n"));
+    let helpers = format!("ps -o args= --ppid {}", node.id());
+    eventually("the binder to end", || !sh("/", &helpers).contains("binder"));
     let as_user = |uid: u32, script: &str| {
         format!("setpriv --reuid {uid} --regid {uid} --clear-groups sh -c '{script}'")
     };
