@@ -1,8 +1,13 @@
 //! A set-id bit is for the bytes that its author saw.
 
+use hawser_model::Body;
 use hawser_sim::history::Act;
+use hawser_tree::Item;
 
 use crate::story::*;
+
+/// Each has another length.
+const BYTES: [&str; 3] = ["seen", "unseen", "own"];
 
 fn chmod(mode: u16) -> Act {
     Act::Chmod("tool".into(), mode)
@@ -15,8 +20,11 @@ fn modes(before: &[Act], skarv: &[Act], terne: &[Act]) -> [Vec<(String, u16)>; 2
         let story = skarv.chunks(1).fold(story, |story, act| story.at(SKARV, act));
         let story = story.at(TERNE, terne).commit(&order).settle();
         let shown = story.0.shown(BERGEN);
-        let bytes = shown.listing().into_iter().map(|line| line.rsplit('=').next().unwrap().to_owned());
-        let mut modes = Vec::from_iter(bytes.zip(shown.nodes().map(|node| node.item.attrs.mode)));
+        let is =
+            |item: &Item, bytes: &str| matches!(item.body, Body::File(it) if it.size == bytes.len() as u64);
+        let labelled =
+            |item: &Item| Some((BYTES.iter().find(|it| is(item, it))?.to_string(), item.attrs.mode));
+        let mut modes = Vec::from_iter(shown.nodes().filter_map(|node| labelled(&node.item)));
         modes.sort();
         modes
     })
@@ -48,6 +56,6 @@ fn a_mode_that_repeats_it_does_not_bring_it_back() {
 
 #[test]
 fn a_save_that_keeps_it_undoes_no_removal() {
-    assert_both(modes(&[chmod(0o4775)], &[write("tool", "new")], &[]), &[("new", 0o4775)]);
-    assert_both(modes(&[chmod(0o4775)], &[write("tool", "new")], &[chmod(0o775)]), &[("new", 0o775)]);
+    assert_both(modes(&[chmod(0o4775)], &[write("tool", "own")], &[]), &[("own", 0o4775)]);
+    assert_both(modes(&[chmod(0o4775)], &[write("tool", "own")], &[chmod(0o775)]), &[("own", 0o775)]);
 }
