@@ -278,6 +278,7 @@ impl Writer {
             } else {
                 Standing::Good
             };
+            let gathered = self.head.tentative_entries;
             self.commit_as(standing, tree, &entry, |writer, tree| {
                 writer.commit(tree, &entry, &held)?;
                 if entry.id.origin != tree.view().origin() && speaks_of_bytes(&entry) {
@@ -285,6 +286,10 @@ impl Writer {
                 }
                 Ok(())
             })?;
+            // A shield has logged an entry, which only the next command can read.
+            if self.head.tentative_entries >= gathered {
+                break;
+            }
         }
         Ok(())
     }
@@ -296,9 +301,8 @@ impl Writer {
     fn correct_gathered(&mut self, tree: &mut Tree, entry: &Entry) -> Result<(), BatchError> {
         self.must_name_heir_again = true;
         let view = tree.view();
-        // Should they be taken back, peers would refuse them ahead of its takeover. And until that, nothing is called committed.
-        if view.site() != view.genesis().primary.id && !Charter::load(tree.rows()).has_entrusted(view.site())
-        {
+        // Until its takeover is committed, nothing is called committed.
+        if !Self::may_speak_aside(tree) {
             return Ok(());
         }
         // What is shown has the entry's word already, and no longer says whether the version had been stored.
@@ -315,6 +319,13 @@ impl Writer {
         }
         self.tail.keep_with_next();
         self.commit_aside(tree, corrections, entry.lamport)
+    }
+
+    /// Whether an entry that is [committed aside](Self::commit_aside) may speak as the primary. Should it be taken back, peers
+    /// would refuse it ahead of this site's takeover.
+    pub fn may_speak_aside(tree: &Tree) -> bool {
+        let view = tree.view();
+        view.site() == view.genesis().primary.id || Charter::load(tree.rows()).has_entrusted(view.site())
     }
 
     /// The origin of the next entry that is [committed aside](Self::commit_aside), and where its log ends.
@@ -338,7 +349,9 @@ impl Writer {
             wall_seconds: tree.entry_date(),
             uid: 0,
             // The bytes of a new version may not be here.
-            ashore: tree.view().is_primary() && ops.iter().all(|op| op.made().is_none()),
+            ashore: tree.view().is_primary()
+                && Self::may_speak_aside(tree)
+                && ops.iter().all(|op| op.made().is_none()),
             ops,
             fleet: None,
             // It says nothing of the site's drafts, whose entries come after it.

@@ -22,7 +22,7 @@ use hawser_model::{
     Action, AttrChange, Attrs, Entry, Lamport, Level, MAX_OPS_PER_ENTRY, ObjectId, Op, Passage, Seen,
     VersionId, codec,
 };
-use hawser_tree::{Branch, Tree};
+use hawser_tree::{Branch, Journal, Tree};
 
 use super::forecast::Forecast;
 use crate::BatchError;
@@ -31,6 +31,8 @@ use crate::writer::{MAX_ENTRY_BYTES, Writer};
 /// What has yet to follow a void entry.
 pub(super) struct Shield {
     way_back: Vec<Op>,
+    /// Only the primary may say these, so a site whose takeover is not committed yet logs them behind that.
+    after_takeover: Vec<Op>,
     /// Those name nothing later.
     after: Lamport,
 }
@@ -91,18 +93,25 @@ impl Shield {
                 .extend(ward.way_back(&forecast).into_iter().map(|action| Op { seen: ward.head(), action }));
             after = after.max(ward.branch.head.lamport).max(ward.branch.arrival.lamport);
         }
+        let mut after_takeover = Vec::new();
         if tree.view().level() >= Level::VOID_NEWCOMERS {
+            let ops = if Writer::may_speak_aside(tree) { &mut way_back } else { &mut after_takeover };
             for (seen, saved_at) in newcomers(&forecast, entry, since) {
-                way_back.push(Op { seen, action: Action::Yield });
+                ops.push(Op { seen, action: Action::Yield });
                 after = after.max(saved_at);
             }
         }
-        Ok(Self { way_back, after: after.max(entry.lamport) })
+        Ok(Self { way_back, after_takeover, after: after.max(entry.lamport) })
     }
 
     /// Commits what must follow the entry.
     pub fn lower(self, writer: &mut Writer, tree: &mut Tree) -> Result<(), BatchError> {
-        commit(writer, tree, self.way_back, self.after, true).map(drop)
+        commit(writer, tree, self.way_back, self.after, true)?;
+        for ops in self.after_takeover.chunks(MAX_OPS_PER_ENTRY) {
+            writer.show_now(tree)?;
+            writer.append(tree, 0, ops.into());
+        }
+        Ok(())
     }
 }
 

@@ -89,6 +89,23 @@ fn a_removed_directory_that_comes_back_takes_no_name() {
 }
 
 #[test]
+fn nor_does_what_a_new_primary_had_gathered() {
+    let story = fleet().at(SKARV, &[rm("keel")]).at(SKARV, &[mkdir("keel")]).meet(SKARV, TERNE);
+    let story = story.step(Step::TakeOver(TERNE)).step(Step::Revoke(SKARV)).meet(TERNE, BERGEN);
+    let listing = story.settle().0.shown(TERNE).listing();
+    assert!(listing.iter().any(|line| line == "keel=laid"), "{listing:?}");
+}
+
+#[test]
+fn a_shield_that_is_taken_back_stops_no_link() {
+    for act in [mkdir("e/new"), rmdir("e"), mv("e", "f")] {
+        let story = fleet().at(SKARV, &[act]).meet(SKARV, TERNE).step(Step::TakeOver(TERNE));
+        let story = story.step(Step::Revoke(SKARV)).step(Step::TakeOver(SKARV)).settle();
+        assert_eq!(story.0.shown(BERGEN).listing(), story.0.shown(TERNE).listing());
+    }
+}
+
+#[test]
 fn moves_and_rights_are_undone() {
     for story in thefts(&[chmod("keel", 0o777), mv("keel", "e/keel"), mv("d", "e/d")]) {
         assert_eq!(mode(&story, "keel"), mode(&fleet(), "keel"));
