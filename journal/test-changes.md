@@ -746,3 +746,10 @@ The verdicts are by a developer who wrote none of these changes.
 | `older-kernel-reads-zeros` | It let a refusal pass. It now accepts the risk, and always plays its story | Awaits a verdict |
 | `a_stop_saves_mapped_pages_and_syncfs_saves_the_rest` | It knows a kernel that sends no `syncfs` by the log's new words | Awaits a verdict |
 | `paused-node-maps-old-version` | Split. It now pauses the gate too, with the same verdict, and is still a known failure. `paused-node-keeps-its-pages` pauses the node alone, and waits for the pages to go, since how soon they do is a matter of speed | Awaits a verdict |
+
+## A wait fails while a version is missing
+
+| `missing-save-comes-back-from-old-disk`, `recovered-site-holds-up-every-wait`, the retirement in `succession.rs`, the audit's finale of a missing version | While the save is missing, `wait` had to succeed. Now `wait --allow-missing` must, and plain `wait` must exit 1 and name the file | Awaits a verdict |
+| `damaged-save-at-primary-blocks-waits`, `damaged-save-at-primary-heals`, `damaged-unsent-save-blocks-fleet`, `recover-without-the-bytes-holds-up-the-fleet`, `removed-learner-leaves-unreadable-file`, `removing-a-silent-node-drops-only-copy`, `missing-fork-leaves-no-version`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence`, `bad-sector-hides-whole-of-last-save`, `mirror-brings-lost-file-back-in-the-open`, `mirror-takes-dismissed-loss-for-delete`, `mirror-takes-lost-file-for-deleted`, `lost-bytes-of-shown-version-block-fleet`, `backup-of-running-node-commits-missing-bytes`, `backup-restored-in-place-commits-missing-bytes`, `wait-after-restore-in-place-returns-early`, and the audit's settling | Waits after the loss get `--allow-missing`, which is exactly what `wait` did before | Awaits a verdict |
+| `Lab::settle` | It takes a wait that fails only for missing versions as done, as before | Awaits a verdict |
+| `restore-since-goes-by-arrival` | Only the setup. It stepped the clock and restarted the node, to stand for two hours that pass. A node now remembers a step until the next boot, so the story removes that memory too | Awaits a verdict |

@@ -141,6 +141,9 @@ pub(crate) enum Command {
     /// Do for a node what only root can; the node starts this by itself
     #[command(hide = true)]
     Gate { mount: PathBuf },
+    /// Bind a port under 1024 for a node that is not root; the node starts this by itself
+    #[command(hide = true)]
+    Binder,
     /// Run a whole fleet on this machine, over shaped links
     Lab(hawser_lab::Command),
 }
@@ -355,6 +358,11 @@ pub(crate) struct Wait {
     /// Readable is enough: do not wait for the primary to commit
     #[arg(long)]
     pub(crate) readable: bool,
+    // Gains a wait that succeeds while a lost save is listed. Off because success would then not mean that all is here.
+    // Turn it on in a script that must go on meanwhile. See journal/bugs/wait-passes-over-missing-versions.md.
+    /// Succeed even if some file's newest version is missing
+    #[arg(long)]
+    pub(crate) allow_missing: bool,
     /// Exit with 1 after this long [default: wait for ever]
     #[arg(long, value_name = "SECONDS", value_parser = duration)]
     pub(crate) timeout: Option<Duration>,

@@ -40,9 +40,14 @@ pub(crate) fn import(args: Import) -> Result<()> {
             (_, true) => MirrorMode::Compare,
             _ => MirrorMode::Apply,
         };
-        return mirror(Client::ask(&data, &Request::Mirror(Mirror { source, to, mode }))?, mode);
+        let request = Request::Mirror(Mirror { source: source.clone(), to, mode });
+        return mirror(Client::ask_to_read(&data, &request, &source)?, mode);
     }
-    let client = Client::ask(&data, &Request::Import { directory: directory.clone(), to })?;
+    let request = Request::Import { directory: directory.clone(), to };
+    let client = match &directory {
+        Some(source) => Client::ask_to_read(&data, &request, source)?,
+        None => Client::ask(&data, &request)?,
+    };
     if directory.is_none() {
         client.feed(stdin())?;
     }
@@ -55,7 +60,7 @@ pub(crate) fn import(args: Import) -> Result<()> {
         progress.closed.iter().for_each(|path| say!("  {}", plain(path)));
     }
     if !progress.remarks.is_empty() {
-        say!("The destination differs from the source in what it had before:");
+        say!("These differ from the source, though nothing is lost:");
         progress.remarks.iter().for_each(|remark| say!("  {}", plain(remark)));
     }
     if outcome.is_ok() && !progress.is_exact() {

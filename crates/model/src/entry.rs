@@ -175,6 +175,8 @@ impl Entry {
             | Action::RenamedFrom(_)
             | Action::Unread
             | Action::Reviewed
+            | Action::Yield
+            | Action::Entrust(_)
             | Action::NoteLoss { .. }
             | Action::Stored
             | Action::Dropped

@@ -300,6 +300,7 @@ impl Intake<'_, '_> {
             | Action::Keep
             | Action::Reinstate
             | Action::PutBack { .. }
+            | Action::Entrust(_)
             | Action::Respell { .. }
             | Action::Unread => {
                 return check(op.seen, earlier(Some(false)));

@@ -6,11 +6,12 @@
 //! are made unique when they are listed.
 
 use hawser_model::{
-    Absence, Action, Added, AttrChange, Csn, Entry, Keeper, MAX_BARRIERS, ObjectId, Op, Seen, VersionId,
+    Absence, Action, Added, AttrChange, Csn, Entry, Keeper, Lamport, MAX_BARRIERS, ObjectId, Op, Seen,
+    VersionId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::attributes::{note_if_set_aside, set_attrs};
+use crate::attributes::{entrust, note_if_set_aside, set_attrs};
 use crate::deletes::{absorb, delete, revive};
 use crate::moves::{Move, guard, leave_trail, lies_in, relocate};
 use crate::object::{
@@ -55,7 +56,7 @@ impl Context {
         let origin = entry.id.origin;
         let by = Stamp { site: origin.site, uid: entry.uid, seconds: entry.wall_seconds };
         Self {
-            arrival: Arrival { csn, lamport: entry.lamport, origin, index: index as u64, by },
+            arrival: Arrival { csn, lamport: entry.lamport, origin, index: index as u64, by, yields: false },
             ashore: entry.ashore,
             fork: entry.fork_of(index),
         }
@@ -165,6 +166,7 @@ pub fn apply(
         | Action::Keep
         | Action::Reinstate
         | Action::PutBack { .. }
+        | Action::Entrust(_)
         | Action::Respell { .. }
             if branch.head.body.is_directory() =>
         {
@@ -271,6 +273,10 @@ pub fn apply(
             let old = attrs_seen(object, &seen);
             Ok(set_attrs(object, &old.changes_to(attrs), &seen, old, context.arrival.by))
         }
+        Action::Entrust(meant) => {
+            let owner = attrs_seen(object, &seen).uid;
+            Ok(entrust(object, meant, &seen, owner, context))
+        }
         // The save that follows will fork, which is a record already.
         Action::SetAside { .. } if branch.head.id != seen.version.id => Ok(Outcome::AlreadyDone),
         Action::SetAside { from, attrs, to } => {
@@ -335,6 +341,11 @@ pub fn apply(
             if branch.head.id == seen.version.id {
                 (branch.head.claim, branch.head.apart) = (context.arrival.lamport, *apart);
             }
+            Ok(Outcome::Applied)
+        }
+        Action::Yield if !context.ashore || branch.head.id != seen.version.id => Ok(Outcome::AlreadyDone),
+        Action::Yield => {
+            (branch.arrival.yields, branch.head.claim) = (true, Lamport(0));
             Ok(Outcome::Applied)
         }
         Action::Dropped => {

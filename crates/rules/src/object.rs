@@ -11,7 +11,7 @@ use std::ops::Range;
 use hawser_model::bulky::Bulky;
 use hawser_model::{
     Absence, Added, AttrChange, Attrs, Barriers, Body, Csn, EntryRef, Genesis, Keeper, Lamport, Name,
-    ObjectId, Origin, Place, Seen, SiteId, Time, VersionId,
+    ObjectId, Origin, Place, Privileges, Seen, SiteId, Time, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +89,9 @@ pub struct Branch {
     /// Of those of its versions that were replaced or deleted unread, oldest first.
     #[serde(with = "Added::<6401>")]
     pub unread: Vec<UnreadRecord>,
+    /// Once it has been [entrusted](hawser_model::Action::Entrust), the privileges that its last save took away.
+    #[serde(with = "Added::<7132>")]
+    pub withheld: Option<Box<Privileges>>,
 }
 
 /// A version that was renamed to make way for its successor, and goes on as a file of its own.
@@ -218,6 +221,9 @@ pub struct Arrival {
     pub index: u64,
     /// Its author.
     pub by: Stamp,
+    /// See [`hawser_model::Action::Yield`].
+    #[serde(with = "Added::<7131>")]
+    pub yields: bool,
 }
 
 /// A delete removes only what its author saw: the versions of a branch up to some depth.
@@ -280,7 +286,14 @@ impl Object {
         let by = Stamp { site: genesis.primary.id, uid, seconds: 0 };
         let id = ObjectId::ROOT.0;
         let place = Place { parent: ObjectId::ROOT, name: Name::new("root").expect("a valid name") };
-        let arrival = Arrival { csn: Some(Csn(0)), lamport: Lamport(0), origin: id.origin, index: 0, by };
+        let arrival = Arrival {
+            csn: Some(Csn(0)),
+            lamport: Lamport(0),
+            origin: id.origin,
+            index: 0,
+            by,
+            yields: false,
+        };
         let head = Version {
             id,
             depth: 0,
@@ -419,6 +432,7 @@ impl Branch {
             spellings: Vec::new(),
             renamed_from: None,
             unread: Vec::new(),
+            withheld: None,
         }
     }
 

@@ -2,7 +2,9 @@
 
 mod listed;
 
-use hawser_model::Name;
+use std::collections::BTreeMap;
+
+use hawser_model::{Name, SiteName};
 use hawser_replica::{Command, Refusal};
 use hawser_tree::{CallError, Conflict, ConflictKind, Plan, Resolution, Stamp, View};
 use serde::{Deserialize, Serialize};
@@ -51,14 +53,35 @@ impl Node {
         }))
     }
 
-    /// What a wait adds when it ends, if the caller could find the records of missing versions.
-    pub(crate) fn remark_on_missing(&self, caller: &Caller) -> Option<String> {
+    /// What a wait for this site and `sites`, or else for all, has left out. It counts the files whose directories the caller could enter,
+    /// and names those that they could also find.
+    pub(crate) fn remark_on_missing(&self, caller: &Caller, sites: &[SiteName]) -> Option<String> {
+        const MOST_NAMED: usize = 20;
         let rows = self.site.view();
         let view = rows.tree();
-        let dirs = block_in_place(|| view.directories_of_missing());
-        let files = dirs.into_iter().filter(|dir| caller.may_list(&view, *dir)).count();
-        (files > 0)
-            .then(|| format!("The newest version of {files} file(s) is missing: see `hawser conflicts`."))
+        let is_meant = |site| {
+            sites.is_empty()
+                || site == view.site()
+                || view.member(site).is_some_and(|it| sites.contains(&it.name))
+        };
+        let mut files = BTreeMap::new();
+        block_in_place(|| {
+            for (at, site) in view.places_of_missing() {
+                if let Some(dir) = view.path(at.dir)
+                    && is_meant(site)
+                    && caller.may_find(&view, at.dir, usize::MAX)
+                {
+                    files.insert(spell(&[dir, vec![at.name]].concat()), caller.may_list(&view, at.dir));
+                }
+            }
+        });
+        let named = files.iter().filter(|(_, may_name)| **may_name).map(|(path, _)| path.clone());
+        let mut named = Vec::from_iter(named.take(MOST_NAMED));
+        let unnamed = files.len() - named.len();
+        named.extend((unnamed > 0).then(|| format!("{unnamed} not named here")));
+        (!files.is_empty()).then(|| {
+            format!("the newest version of {} file(s) is missing: {}", files.len(), named.join(", "))
+        })
     }
 
     pub(crate) async fn resolve(

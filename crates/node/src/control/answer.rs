@@ -68,7 +68,7 @@ pub(super) async fn answer(
             if let Some(alarm) = node.files_under_mount() {
                 return Err(alarm.message);
             }
-            Ok(node.remark_on_missing(caller).map_or(Response::Done, Response::Consequences))
+            Ok(node.remark_on_missing(caller, &sites).map_or(Response::Done, Response::Consequences))
         }
         Request::Fetch(path) => {
             let node = serving()?;
@@ -108,6 +108,7 @@ pub(super) async fn answer(
         | Request::Backup => {
             unreachable!("these have conversations of their own")
         }
+        Request::Loan => Err("only an administrator's import can lend its rights".into()),
         Request::Console => {
             let console = opened()?.console.as_ref();
             let none = "this node has no console\nhint: give `hawser serve` --http PORT";

@@ -167,6 +167,8 @@ pub enum Request {
     SettleUnread(Vec<Name>, Resolution),
     /// Like [`Self::Unread`], with the lasting records that other sites have left.
     AllUnread(Vec<Name>),
+    /// For administrators. A [`hawser_import::Loan`] follows, and then the import or the mirror that is to use it.
+    Loan,
 }
 
 /// What a node answers.

@@ -9,19 +9,20 @@
 //! | claims the file's name for its save | the file is saved again, and claims it too | |
 //! | deletes a file | the file is kept, so the delete gives way | |
 //! | removes a directory, moves something, sets attributes or closes a record of unread work | | that is undone |
+//! | makes or moves something of its own | | that yields the name to any other that wants it |
 //!
 //! Only what keeps people out is left standing: a narrower mode, or a move into a closed directory. Honest people may have
 //! saved private work behind that, which the primary has yet to hear of.
 
 use std::cell::LazyCell;
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::{
-    Action, AttrChange, Attrs, Entry, Lamport, MAX_OPS_PER_ENTRY, ObjectId, Op, Passage, Seen, VersionId,
-    codec,
+    Action, AttrChange, Attrs, Entry, Lamport, Level, MAX_OPS_PER_ENTRY, ObjectId, Op, Passage, Seen,
+    VersionId, codec,
 };
-use hawser_tree::{Branch, Tree};
+use hawser_tree::{Branch, Journal, Tree};
 
 use super::forecast::Forecast;
 use crate::BatchError;
@@ -30,6 +31,8 @@ use crate::writer::{MAX_ENTRY_BYTES, Writer};
 /// What has yet to follow a void entry.
 pub(super) struct Shield {
     way_back: Vec<Op>,
+    /// Only the primary may say these, so a site whose takeover is not committed yet logs them behind that.
+    after_takeover: Vec<Op>,
     /// Those name nothing later.
     after: Lamport,
 }
@@ -93,12 +96,25 @@ impl Shield {
         let is_open = |seen: &Seen| tree.view().unread_record(*seen).is_some_and(|it| it.is_open);
         let closed = named(|it| *it == Action::Reviewed).into_iter().filter(is_open);
         way_back.extend(closed.map(|seen| Op { seen, action: Action::Unread }));
-        Ok(Self { way_back, after: after.max(entry.lamport) })
+        let mut after_takeover = Vec::new();
+        if tree.view().level() >= Level::VOID_NEWCOMERS {
+            let ops = if Writer::may_speak_aside(tree) { &mut way_back } else { &mut after_takeover };
+            for (seen, saved_at) in newcomers(&forecast, entry, since) {
+                ops.push(Op { seen, action: Action::Yield });
+                after = after.max(saved_at);
+            }
+        }
+        Ok(Self { way_back, after_takeover, after: after.max(entry.lamport) })
     }
 
     /// Commits what must follow the entry.
     pub fn lower(self, writer: &mut Writer, tree: &mut Tree) -> Result<(), BatchError> {
-        commit(writer, tree, self.way_back, self.after, true).map(drop)
+        commit(writer, tree, self.way_back, self.after, true)?;
+        for ops in self.after_takeover.chunks(MAX_OPS_PER_ENTRY) {
+            writer.show_now(tree)?;
+            writer.append(tree, 0, ops.into());
+        }
+        Ok(())
     }
 }
 
@@ -198,13 +214,40 @@ fn displaced<'t, 'a: 't>(
         .collect()
 }
 
+/// Whether its newest version is a void one of the same life as `entry`.
+fn is_own(branch: &Branch, entry: &Entry, since: Lamport) -> bool {
+    branch.head.id.origin == entry.id.origin && branch.head.lamport >= since
+}
+
+/// What `entry` is going to bring to a name, with the timestamp of each: its own things, and the removed directories that
+/// are shown again for their sake.
+fn newcomers(forecast: &Forecast, entry: &Entry, since: Lamport) -> BTreeMap<Seen, Lamport> {
+    let (mut found, mut parents) = (BTreeMap::new(), BTreeSet::new());
+    for object in BTreeSet::from_iter(entry.ops.iter().map(|op| op.seen.object)) {
+        for branch in forecast.object(object).into_iter().flat_map(|it| it.branches) {
+            let has_rank = !branch.arrival.yields || branch.head.claim == entry.lamport;
+            if has_rank && branch.removal().is_none() && is_own(&branch, entry, since) {
+                found.insert(Seen { object, version: branch.head.id }, branch.head.lamport);
+                parents.insert(branch.place.parent);
+            }
+        }
+    }
+    for parent in parents {
+        let removed = forecast.upwards(parent).take_while(|it| it.removal().is_some());
+        // `Recovered/` and `Quarantine/` come from no entry.
+        for Branch { head, .. } in removed.filter(|it| !it.arrival.yields && it.head.lamport > Lamport(0)) {
+            found.insert(Seen { object: ObjectId(head.id), version: head.id }, head.lamport);
+        }
+    }
+    found
+}
+
 /// Each directory comes before those inside it, so that moving them back closes no loop.
 fn wards(tree: &Tree, entry: &Entry, since: Lamport) -> Vec<Ward> {
-    let is_own = |branch: &Branch| branch.head.id.origin == entry.id.origin && branch.head.lamport >= since;
     let (present, mut wards) = (Forecast::new(tree), Vec::new());
     for object in BTreeSet::from_iter(entry.ops.iter().map(|op| op.seen.object)) {
         let branches = present.object(object).into_iter().flat_map(|it| it.branches).enumerate();
-        let others = branches.filter(|(_, it)| it.removal().is_none() && !is_own(it));
+        let others = branches.filter(|(_, it)| it.removal().is_none() && !is_own(it, entry, since));
         wards.extend(others.map(|(index, branch)| Ward { object, index, branch }));
     }
     wards.sort_by_cached_key(|it| {

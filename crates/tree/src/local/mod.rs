@@ -125,7 +125,10 @@ impl Tree<'_> {
             edit.mark_unlinked();
         }
         let gone = edit.record_unread(call, agent, &Vec::from_iter(ends.iter().filter_map(|it| it.missed())));
-        let (strays, displaced) = (edit.tree.view().strays_among(&gone), std::mem::take(&mut edit.displaced));
+        // A person has decided on a plan, for the very versions that it names. It is no editor's half of a save.
+        let unplanned = if later_saves == LaterSaves::Dropped { &gone[..] } else { &[] };
+        let (strays, displaced) =
+            (edit.tree.view().strays_among(unplanned), std::mem::take(&mut edit.displaced));
         edit.finish(journal);
         self.keep_strays((uid, call), strays, journal);
         replaces.zip(ino).into_iter().for_each(|(read, ino)| self.note_made_way(read, ino));

@@ -12,8 +12,8 @@ mod show;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::{
-    Attrs, Barriers, Body, Entry, EntryId, Genesis, Lamport, Name, ObjectId, Passage, Place, Seen, SiteId,
-    Time, VersionId,
+    Attrs, Barriers, Body, Entry, EntryId, Genesis, Lamport, Name, ObjectId, Passage, Place, Privileges,
+    Seen, SiteId, Time, VersionId,
 };
 use hawser_tree::ConflictKind;
 
@@ -52,6 +52,10 @@ struct Line {
     spellings: Vec<Name>,
     /// The operation that brought it to its place.
     arrival: Deed,
+    /// The order of the last arrival that the primary has had yield its name.
+    yielded: Option<usize>,
+    /// Once it has been entrusted with privileges, those that its last save took away.
+    withheld: Option<Privileges>,
     /// The name that it wanted, if it is a pinned copy.
     pinned_from: Option<Name>,
     /// Who began it by a save on a forgotten version.
@@ -92,6 +96,8 @@ struct Version {
     attrs: Attrs,
     made: Deed,
     claims: bool,
+    /// Neither its claim nor an earlier one counts.
+    is_disclaimed: bool,
     /// It merges only with what was saved at the same time.
     apart: bool,
     dismissed_by: Option<Deed>,
@@ -308,6 +314,8 @@ impl Reference {
             place,
             spellings: Vec::new(),
             arrival,
+            yielded: None,
+            withheld: None,
             pinned_from: None,
             assumed_owner: None,
             relied_on: Barriers::new(),
@@ -339,6 +347,7 @@ impl Reference {
                 attrs,
                 made,
                 claims: false,
+                is_disclaimed: false,
                 apart: false,
                 dismissed_by: None,
                 absorbed: false,
