@@ -20,3 +20,24 @@ A site with 40 TB may not have it on one machine, but may well have a Ceph or Ga
 
 The promise checker found a node that never caught up. It asked its neighbour for a thousand small blobs, each of which was now a request to the bucket, gave up after
 five seconds, and asked again. A neighbour now sends what it has loaded after one second.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+`HAWSER_BUCKET` does for `--bucket`. A certificate is checked against the machine's own authorities. A node that has content already moves it
+there, and from then on will not start without `--bucket`. Its disk still holds the metadata, the index and the newest content.
+
+| | |
+|---|---|
+| A save | Is durable on a majority of the nodes' disks, as ever. It moves on when 64 MiB have gathered, or after `--bucket-after` (10 minutes). While a large file is being written, and until it is closed, new content stays on the disk, in up to half of the free room. |
+| The cluster is down, or refuses the key | The node logs an error, and `hawser verify` fails. Saves go on until its disk is full. Whatever needs bytes from the bucket waits: reading or editing an older file, sending it to another site, or finishing a file that had outgrown that room. |
+| An object is lost or altered | It is damage like any other, and is repaired from a neighbour or another site |
+| The bucket is lost | The node waits for it. To give it up, `hawser reset` the node. |
+| A node's data is copied, moved or restored | It reads the bucket, deletes and replaces nothing there, and raises `bucket-not-owned`. On another machine or at another path, its new content stays on its disk too. So a backup can be tried out safely. If the live node moves files that such a copy needs, reading them there waits until the copy is restarted. Once no other copy will run again, run `hawser node take-bucket`. |
+| The bucket has a node's content and names no owner, as after 7106f08 | Nothing tells the node from a copy, so it behaves as one on another machine until `hawser node take-bucket`. Leave that command out of a rehearsal. |
+| A node is removed, reset or replaced | Delete what is under `SITE/NODE-ID/` yourself |
+
+Each node keeps a copy of its own, so three nodes take three times the room, before the cluster's own redundancy. `df` on the mount shows the node's disk, not the bucket.
+Reads fetch some 64 KiB at a time, and are slower than from a disk. Such a node cannot make a seed, and there is no command that brings its content back: add a node without
+`--bucket` instead. Objects are not encrypted.

@@ -89,3 +89,38 @@ A state bears no signature, so it is taken only from a primary. At first a prima
 saw that any member could so replace the whole tree. It now wants its own signature on a commit that it lacks.
 
 [Rejoining](rejoining.md) has since replaced much of this: a state is signed, any site can serve it, and only what differs is read. What is left is listed there.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+### Keeping the metadata bounded
+
+The log, old versions and the records of deleted files are dropped once two things hold: they are older than the fleet's
+**retention**, and every site has acknowledged them. Age alone never drops anything. It happens in the background.
+
+The period counts from the commit, and must have passed both by the primary's clock and in the time for which the primary has run. So a clock
+that is wrong drops nothing early, though history may then stay for up to one more period. No other site's clock matters.
+
+A site acknowledges about once a day, when the bytes of what it acknowledges have arrived. So one that is away, or that is more than
+the retention behind with its fetching, holds reclaiming back for the whole fleet, and `hawser status` says so at every site.
+
+That costs some hundreds of bytes of metadata for each save, and [old versions](../docs/content.md#old-versions-and-deleted-files) stay longer, while there is room for them. If the site will not return, retire it. In JSON the names are
+in `reclaiming_waits_for`, and `truncated_csn` is the last commit that has left this site's log.
+
+### A site that is older than the log
+
+A new site, a rebuilt one, or one that starts from an old backup or seed may need commits that nobody has any more. It then
+[adopts the state](../docs/fleet.md#rejoining) of any site that it can reach, and keeps all that it did meanwhile. This needs no command, unless it has been
+[superseded](../docs/runbooks/read-only.md).
+
+An open or locked file holds nothing back. A program that keeps a file open for longer than the retention,
+while another site replaces or deletes it, saves a new file of that name,
+or a conflict copy if the name is taken.
+
+### Trees that differ
+
+The primary signs a hash of its committed state with its commits, and every site compares its own as they arrive, however busy it is.
+Sites that have nothing tentative or incoming also compare digests of what they show: whenever they connect, and with the primary when the fleet has been
+quiet for half a minute, at most every ten minutes. A difference means a bug, or damage that no checksum caught. Both ends then log `ALARM`. As soon as both
+are at the same commit they find the files, without listing the tree, and name them to administrators in `hawser status` (`diverged` and `differing_paths` in JSON).
