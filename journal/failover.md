@@ -55,3 +55,43 @@ In a test of the log alone, a node joined from a snapshot of 2 GB in 14.6 s whil
   write in between. Six hundred rounds of the log's own random test had missed it; a test that
   races the two on purpose does not. One more run of this benchmark, on a build from before the fix, hung during the
   rebuild; its logs were not kept, so that this was the cause is only likely.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+### Running a site's nodes
+
+Two nodes need both to be up, and four are no safer than three. Pass through those sizes, but do not stay there.
+
+One node *leads*: it works out the site's changes and talks to other sites. When it dies, is frozen or is cut off, the
+others elect another in about a second. Calls wait meanwhile, and each takes effect once.
+
+A leader also gives way to a node that can do its work better, and logs why:
+
+| The leader | Hands over after about |
+|---|---|
+| Has a disk that is full or fails, or that hangs while a majority's do not | At once. A hang takes 5 s, or 15 s if only the syncs of file bytes hang |
+| Is cut off from a node that another can reach, and gets through by no relay | 6 s |
+| Reaches fewer sites than a neighbour, or not the primary | 20 s. Up to a few minutes, if that site had long been away |
+
+Disks that are all slow make calls and elections slow, and change no leader. Nor does being offline.
+
+Two nodes that lose the path between them go through a third after about 4 s, and log that. Calls on one of them may wait meanwhile.
+
+**Without a majority, calls wait**, as on a hard NFS mount. They do not fail and are not answered from old state. A
+signal interrupts them.
+
+### Removing and replacing
+
+The node may be running or dead. The command waits until a majority of the rest holds every file, and shows how far they are. If only one
+node will be left, that first reads all that it stores. Hawser refuses if the rest would have no majority, or too few of them have room for the files; and
+for a node that is running, if they have no room for the history. They also check their metadata first, and one whose own are damaged must be restarted.
+A running node saves its open files last, and takes no more writes. If it cannot save them, it takes `--lose-files`. Without that, the command also waits while only other nodes can reach it.
+A node that is down is not waited for, but it takes `--lose-files` if none of the others has a sound copy of some file, as
+after a recovery, or of some old version that was saved at this site. One that a full disk here [may have given up](../docs/content.md#what-a-full-disk-keeps) does not count. A removed node stops, and can never
+come back with that data directory. Erase it: it holds the site's keys. If it is out of your hands, [revoke them](../docs/runbooks/stolen-node.md).
+
+To replace a healthy node, add the new one first. To replace a disk, join again with an empty directory at the same
+address; the old member is dropped when the new one has caught up. That works even while the site is waiting for that very node, except in a site of two: there, [recover](../docs/runbooks/calls-wait.md#recovery) first. A token
+from a site without a majority is good only at the node that issued it, until that restarts.

@@ -83,3 +83,65 @@ They stay on its disks, and `site rescue` gets them out. That they do not return
 
 **K15: old reads with `trust-disks on`.** [The blackout's argument](blackout.md#why-no-rule-can-do-that): two nodes start from the same bits whether or not one disk was put back, and the option tells them to carry on.
 So they answer without the save until the third node is back. Losing the save after that is not forced, as [above](#a-contradicted-node-delivers).
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+### Disks
+
+Nothing is lost as long as **a majority of the nodes is whole**, whatever restarts meanwhile. A node whose disk was emptied or put back from a copy
+is whole again once it is a `follower` or the `leader`. It stays `catching-up` while it lacks a file, or an old version that was saved at this site, which only a node that is down may have. One with damaged files is, once it has restarted and `hawser verify` has passed. After that the next may fail.
+
+| What happened | What to do |
+|---|---|
+| One node's disk is an old copy | Nothing. It catches up. Here and below, a site that [trusts its disks](../docs/site.md#a-power-cut-that-kills-a-server) needs `hawser node restored` first. |
+| One node's disk is from before the whole site was restored | Nothing, if the others are a majority and it was their member in that backup: it [delivers what only it has](../docs/runbooks/old-disk.md#a-node-that-the-site-has-gone-on-without), and catches up. Otherwise the nodes log that their histories differ. Run `hawser recover` on the one to keep, or `hawser reset` on the other. |
+| One node's files are damaged | Nothing, as a rule: it refills itself from the others, and keeps the old log in `log/damaged`. Damaged metadata stays until a neighbour has sent its own. If it will not start, follow its message, or erase it and join again. |
+| One node's disk is full | The others carry on. The node resumes by itself once there is room, which deleting files on another node makes too. |
+| A majority's disks are empty, or their logs damaged | The site waits. Run [`hawser recover`](../docs/runbooks/calls-wait.md#recovery). It keeps what the best survivor has, and what had reached another site. |
+| A majority's disks are old copies | Start all nodes together. The site carries on from the longest log, and keeps the same. |
+| The same, from before the other nodes joined, and they have started without those | They serve the old tree. The others keep all they have, wait, and log that their histories differ. Run `hawser recover` on one of those. The old disks are then [superseded](../docs/runbooks/read-only.md), and deliver what was saved on them. |
+| The only node's log is damaged | Nothing, if it can mend it: it keeps a second copy of at least the newest 2 MB, and elsewhere mends a few bits in one place. Nor if the damaged entries had been applied, as nearly all have: it starts, and keeps the old log in `log/damaged`. Otherwise it refuses to start, and loses nothing more. After `hawser reset --log` it starts with all that was saved before the damage. |
+| Every disk is restored from a backup | Start all nodes. Whatever had reached another site comes back from there; a later save of which only word had left is [missing](../docs/runbooks/damage.md#missing-versions), and one of which nothing had left is lost with the disks. Changes that were [under way at the backup](../docs/runbooks/old-disk.md#changes-that-a-backup-has-caught) are not made again. |
+| The same, from before a recovery, a rebuild or a reset, or from when the site had one node, if it has had more since | The site is [superseded](../docs/runbooks/read-only.md) until you run `hawser recover`. |
+| The same, at the primary | The same. It commits by itself until it reaches another site, and then [puts its earlier commits back in front](../docs/fleet.md#rejoining), unless the fleet has by then done more on top of the backup than was forgotten. |
+
+A copy of a disk from when the site had **one** node believes that it is still alone. If the others are running, it hears
+them and catches up, for which a node listens for 2.5 s at each start that finds no neighbour running. Where it cannot, it serves the old tree by itself, until it reaches
+another site or meets its neighbours. It is then [superseded](../docs/runbooks/read-only.md), and delivers what was saved on it meanwhile. If it has met its neighbours,
+it also unmounts the tree at once, and stops when the delivery is done. Move its data directory aside then, and join again.
+
+Use [`hawser backup`](../docs/backups.md). With any other tool, back up from a snapshot of the disk, or a node that is stopped. A copy that is made file by file while the node runs may name saves whose bytes it lacks. The site looks for
+such saves. They are fetched from other sites, or are [missing](../docs/runbooks/damage.md#missing-versions). Restore into an empty directory: the node then notices that it is a copy, and `hawser wait` waits for that search.
+
+### A node that the site has gone on without
+
+When a majority has carried on from a backup, a node with a later disk may have the only copy of some work. It first delivers that, with the old versions, to its neighbours or to
+any other site. The work meets the site's as a returning vessel's does. Only then does the node drop its metadata and catch up. Calls on its mount wait meanwhile.
+
+### Changes that a backup has caught
+
+A backup of a busy site has files that were open, and changes of the last 2 s that had not been sent yet. A site cannot tell a restore from a crash. So whenever
+all its nodes have been down, it shows such changes but holds them back until it has reached another site. If it learns there that it had sent them already, it drops them,
+once the files that took their place have arrived. Otherwise it sends them now. For an open file, it can learn that only if every file that was open at the backup was closed later.
+
+If a program saves, renames or deletes such a file before then, the same is done to the version that comes back, and the two may show side by side for a moment.
+Superseded nodes ask the site to which they deliver.
+
+It sends a change a second time if it cannot wait or does not find out:
+
+- A program changes that file before then, and what was caught is no save, or the file's rights or directory have changed, or its earlier version has been forgotten.
+- Somebody exports a bundle, or runs `hawser restore` or `hawser history` on it.
+- After the backup it had started again or changed its leader five times, working in between, before it sent the change.
+- Its nodes have been superseded, and the receiver has waited 15 s for the bytes of another save of that site's. Or a save needs the room of what was deleted or replaced.
+- The first sites that it reaches have not heard of the change, or it is the primary and reaches none within 6 s.
+- Any save in the fleet has been lost since the backup, or seems to be, so that the backup may have the newest bytes that are left.
+
+The change then meets the first as another site's would. If the file was changed again, there may be one conflict copy, or a record, and a file may be back although it was deleted since.
+The site takes all that back once it has heard of the first, and has the newer bytes. A site that still lacks those may show a new file in neither version until they come. These stay:
+
+- A repeat that anybody has changed or kept, or any at all if a save has been lost.
+- A new file that has since been renamed. It follows to the new name, as a conflict copy if the bytes differ. It stays where it is if the file has been deleted since, or its older bytes would come within more people's reach.
+- A backup that a program was just making.
+- The rename of a file that has since been saved, or moved on to another directory.
