@@ -67,3 +67,43 @@ listens for neighbours at its next start before it founds the site again.
   alone for longer than the retention, and all if it can dial nobody.
 - A node that gives way lost what only its abandoned history had. It now [delivers first](old-disks.md).
 - Marks tell histories apart. Nodes that executed the same entries differently [raise an alarm](bugs/nodes-that-differ-raise-no-alarm.md), and must be reset by hand.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+### A site that has been superseded
+
+Such nodes find out when they reach another site. They raise `superseded`, take in nothing more, and refuse changes with `EROFS`. Their tree stays as it was.
+`hawser wait` does not return there, and if they were the primary, they call nothing `committed`.
+
+They then **deliver** by themselves what they had not sent, to any node of the fleet that they can dial over TCP. That also takes every version which it lacks or knows to be damaged,
+whether current, [missing](../docs/runbooks/damage.md#missing-versions), replaced or deleted. Their work meets the fleet's as a returning vessel's does.
+A delivery waits out a [pause](../docs/network.md#a-metered-link), or goes to another site. It keeps to a cap on average, a megabyte at a time.
+A file that is still open follows when it is closed. **Erase nothing until `hawser status` there says that the saves have been delivered.** If it goes on saying why they have not,
+rescue them by hand. A file that is damaged on their disks is left out, and named in their status.
+
+After `recover` they rejoin like any restored site, and it is the other nodes that are refused.
+If the other nodes are to stay, erase these instead, and join them again.
+
+### Retiring a site
+
+The wait covers what skarv holds of other sites' saves too. `retire` first reads all that the primary stores, also in a bucket. It fetches from skarv every version that is absent or damaged, old versions and deleted files too,
+so **keep the site running until it has been retired**. That takes as long as `hawser verify`, and longer on a slow link. If the link
+breaks, the site stays a member: run the command again once it is connected. A site that does not answer for 10 s is retired only if the primary, or another site within reach, reads and finds sound every file, old version and deleted file
+that the tree remembers. Otherwise the command names the versions at risk. If the site is lost or stolen, add `--lose-history`: that leaves out the reading and fetches for at most 15 s. What has not come by then cannot be restored.
+
+Every site that has heard refuses its links, and neither `hawser wait` nor reclaiming waits for it. No file is deleted: a version whose bytes only it held
+is [missing](../docs/runbooks/damage.md#missing-versions). It cannot be undone, and the name cannot be used again. What the site had passed on before is kept. What reaches the primary only afterwards, by way of
+another site, [has less effect](../docs/runbooks/stolen-node.md#changes-under-void-keys).
+
+The retired site finds out within seconds of reaching one that has heard. It raises `retired`, still shows its tree, and refuses changes with `EROFS`.
+Until then it works on like any site that is cut off. To rescue what it never sent.
+
+A site that is retired, or gets no answer from the primary in 5 s, cannot know whether the primary has since been lost or restored. So it also rescues what was committed
+lately, unless all other sites had acknowledged it. Much of that is usually in the fleet already.
+
+A database is listed with its log or journal. The archive has all that `hawser site unsent` lists, and the directories above it, each with its owner, mode and access list. So under `rescued/`
+everybody can read what they could aboard, and no more. Do not build it with `tar` from that list, which would leave the directories out. A directory whose name or rights have changed is in it too.
+An import repeats no delete or move, and changes no directory's rights, so the command names each of those on standard error, in order. Keep that list. A damaged file or a socket is left out and named, and the command then exits with 1.
+A file that is being rewritten is there as its last whole version, with the rest beside it as `name (from unfinished save TIME)`.

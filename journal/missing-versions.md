@@ -61,3 +61,19 @@ On real fleets of three sites, with four versions made missing by a reset in mid
 
 Nothing of the vote was left to delete, but the arms that apply old operations. Two candidates stay. Without the search after a lone node's start, an unsent save on a lost volume would hold up
 the fleet until somebody read it. The 40 s that a new gateway leaves to twins only delay a record. Keeping twins in the site's rows would replace them, with more code.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+Word of a save travels ahead of its bytes. If the site that made it then loses its disks, is restored from a backup or is retired, the primary asks every site that it can reach.
+If none has the bytes, the version is *missing*. **It is never given up.**
+
+A missing version is not `incoming`, and holds up no reclaiming. `hawser wait` waits for it only if one of the sites that it asks has the bytes, and otherwise names the file and exits with 1.
+`hawser resolve --dismiss` closes the record, and the sites go on asking all the same. The versions before it are kept beyond the retention, until it has turned up and been replaced.
+
+The bytes may come from a site that was away, from a bundle, or from [superseded nodes or a set-aside disk](../docs/runbooks/read-only.md). A retired site is refused, so [rescue](../docs/fleet.md#retiring-a-site) its files.
+From a bundle that it wrote, `bundle apply` takes the missing versions and nothing else, and exits with 1.
+
+A site's own disk may lose or damage a save before it has left. Once a start, a read or `hawser verify` has found that, it is missing at the other sites too.
+If it is only partly damaged, that site goes on showing the rest of it, whether or not it is the primary.

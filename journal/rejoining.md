@@ -164,3 +164,38 @@ These are limits:
 
 A backup caught eighteen open files, new and old, and the site was restored while cut off. Before it heard, a user appended to the repeats, saved over them, renamed, copied and closed them to others,
 and kept two open across the reunion. Each of those saves was kept, the untouched repeats [were taken back](bugs/restored-site-leaves-needless-copy.md), the trees agreed, and `hawser wait` returned.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+However old, forked or restored a member is, it needs no command, unless it has been [superseded](../docs/runbooks/read-only.md). It needs a link to **any** site that is up to date, and its mount stays usable.
+One accident leaves the fleet without its *authority*: a primary is restored to before it took over, and no other site has the entry that carried the key.
+It rejoins like any other, but nothing is committed. It raises `no-authority`, and you take over there again. If the key comes back to it first, as by a handover, its earlier takeover is in force again.
+
+1. The two find that their logs cannot be joined. Both raise an alarm, `forked` or `older-than-log`, and trade nothing meanwhile.
+2. One gives way. That is the one that lacks commits which the other has already dropped, or a restored primary, and otherwise the one with the older primary.
+3. It is sent the files and directories that differ, and the log since the two parted. If the link breaks, what has arrived is kept.
+4. It checks the result against the primary's signature, and shows it. `hawser status` says `Rejoining` until then (`transferring` in JSON). While its commits may be replaced, each file's state is `unknown`.
+5. All that it held besides, its own work and other sites', is tentative again, and is committed in the usual way.
+
+A restored primary commits while it is alone, as after any restart. When it meets the others, **what it had committed before stays in front**, and only its own
+new commits are taken back. The exception is when it has since committed other sites' changes too, and its log has grown longer than the
+old one that it meets. A vessel that alone heard the primary's last minute, and comes home weeks later, is thus the one to give way. The two histories then meet as concurrent changes do.
+
+Three things differ from an ordinary catch-up:
+
+- A file whose version there has been forgotten stays as it was, name and all, until the bytes of its present one arrive. It is `tentative` meanwhile.
+- A save on a forgotten version becomes a conflict copy. A save on a file that was deleted and forgotten goes to `Recovered/`. A deleted file that is moved, or kept in place of another, is saved again as a new one, with no record.
+- The other sites' changes appear over a few seconds, in another order than they were made in.
+
+A bundle cannot do this: it takes a link, or for a large tree a new [seed](../docs/operations.md).
+
+**If both sides have dropped commits that the other lacks**, some entries are gone for good. It takes a fleet in which every site was restored,
+went on for longer than the retention, and then met a backup from the life before. The site that gives way then saves again, as new files, whatever
+it shows that the fleet has never had, or has deleted while this site moved it. It repeats its moves, with a conflict record where the fleet has moved the same thing, and its deletes of what the fleet
+has not changed. It repeats its changes of modes, owners and extended attributes, and, if it has been the primary, its admissions, retirements and revocations.
+Where that could open something that it had kept private, that is closed to all but its owner. Programs there wait while it does all this.
+
+It does not repeat a `touch`, or a change of attributes that it got under 7106f08 or as part of another site's state. Nor does it retire a site that has been the fleet's primary,
+or admit one under a name that the fleet has given to another.

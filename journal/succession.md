@@ -67,3 +67,35 @@ certificates and tokens changes. The generation is a name outside the site's dom
 
 With the first two mended, 20,000 seeds had two failures, one in the simulator and one with no change of primary in it. About a third of the seeds had changes of primary. In the first 3,000 there were
 514 handovers, 1,545 takeovers and 428 retirements, and commits were taken back in 932 steps.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+### Handing over
+
+1. Bergen names its heir. It goes on committing, but calls no newly saved file `committed`, or Oslo could never catch up.
+2. Oslo fetches every file that is `committed`, and says so.
+3. Bergen makes its last commit. Oslo goes on from there, and the files that were saved meanwhile become `committed`.
+
+Nothing commits for a few seconds in step 3, and each site opens its links again when it hears of step 1 and of step 3. The handover goes
+on if the command is interrupted or either site restarts; `hawser status` says what it is waiting for (`succession` in JSON).
+An heir that is restored after step 2 fetches those files again before it commits. If Bergen is lost with them meanwhile, take over at Oslo.
+If the heir stays away, `hawser primary keep` calls it off. Running the command again does no harm.
+
+A site that was away must reach Oslo, or some site that does. If Bergen is to close, run `hawser wait --site bergen` at Oslo before you switch it off, and [retire](../docs/fleet.md#retiring-a-site) it.
+Such a wait also fetches the old versions and deleted files that Bergen has, through a third site if need be, so it goes through the whole tree. If they cannot be fetched, it says why and goes on waiting.
+
+### Taking over
+
+Oslo first adopts the longest commit log within reach. Any site that later turns up with further commits of Bergen's *takes them back*:
+they become tentative, and Oslo commits them again after its own. That includes Bergen itself, which stops committing as soon as it meets
+any site that has heard. Such a site logs an `ALARM`, and counts them in `hawser status` (`commits_taken_back`, also a metric).
+
+| A takeover keeps | It cannot keep |
+|---|---|
+| Every save whose entry and bytes some surviving site holds, including one that is at sea for months | A save that only the old primary held, even if it was `committed` |
+| Every commit that reached a site within reach, in its place | The places of later commits. If one of them met a change that Oslo has committed since, the other file may now hold the name. |
+| The old primary's own work, if it ever returns and has not been retired or rebuilt | The word `committed` for a file whose bytes Oslo lacks. It is `tentative` until some site supplies them. |
+| Members, keys and settings, as far as a surviving site had heard | A retirement or revocation that only the old primary knew of. Repeat it. |
+| | Old versions and deleted files that only the old primary had fetched |

@@ -48,3 +48,20 @@ It now works the outcome out on copies. It still shows the commits before a void
 On a real fleet, by way of a site that had not heard. A save that claims its name [took it](bugs/void-save-takes-the-name.md), which is fixed, and [a new folder still does](bugs/void-newcomer-takes-the-name.md).
 These held, with the old bytes in place and the late save beside them: `sed -i`, a save with a backup, deleting and making again (a tree too), emptying, a symbolic link over a file, and a save and then a rename.
 A move over a file or of a copy over its original, a save and then a delete, and swaps of two files or two folders changed nothing.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+A site that has not heard may bring the primary changes from a site that is revoked or retired. Nobody can tell a thief's from honest ones that are late, so they destroy nothing, and no save is dropped:
+
+| The change | Once it is committed |
+|---|---|
+| Saves over a file | The file stays, and the last such save is a conflict copy. So is any other site's edit of it from that time |
+| Makes a file or folder | It is there, as a conflict copy if anything else wants its name. Before [level 5](../docs/upgrades.md), a new folder or database could take that from a file |
+| Deletes something | It stays, with a record in `hawser conflicts`. |
+| Moves something, or changes its attributes | That is undone, by root at the primary in `hawser history` |
+| Closes something to people, or moves it into a closed folder | It stays closed, since private work may rely on that. With another owner or access list it is closed to all but its former owner |
+
+Look through `hawser conflicts` afterwards. `hawser restore --at TIME --site skarv` [takes back](../docs/history.md) what a thief has added or closed.
+Unsent work that the site itself sends with its new keys has its full effect. All this needs [level 3](../docs/upgrades.md): revoke a site again if that was done at an earlier one.
