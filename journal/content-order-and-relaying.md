@@ -82,3 +82,51 @@ What went wrong on the way:
 - After a cut or a change of gateway, what is left of a backlog goes by id, not in the order of saving, and compresses a little worse.
 - A new file has no base. A temporary file that is fetched before it is renamed over its original comes as whole chunks.
 - Every site asks the author once for each small file, about 70 bytes, even when it is then referred elsewhere.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+The site's leader fetches what the log has announced. It asks for thousands of blobs at a time, and only for those that it
+lacks. When a version is whole and on a majority of the site's nodes, it is shown.
+
+**Only what changed.** With each ask, the site says where in its own version of the file the blob probably came from. If the
+sender still has that version, it sends the difference; this goes for lists as well as chunks. What is left is compressed in
+streams that last as long as the backlog, and a backlog goes in the order in which it was saved, so files help to compress each other.
+A version that is superseded before it is asked for is not sent, unless it is the newest that the primary holds,
+and one that is deleted stops. One that has begun is finished before its successor, so a file that is saved faster than it can
+be sent still advances. Over a satellite link, a new file of over 256 KiB waits 3.5 s, in case it is a temporary one.
+Below 5 Mbit/s a backlog of content waits while its entries are still arriving, since later ones supersede much of it.
+
+A new file has no earlier version to differ from, unless it is a small backup such as `hull.bak` beside `hull.dwg`. So if a connected site hears of a temporary file before the rename that puts
+it over its original, it may fetch the changed chunks whole: about 100 KB for each place that was edited. The same goes for
+a file saved under a new name, unless it is [compressed inside](../docs/network.md#files-that-are-compressed-inside).
+
+**As hard as keeps the link full.** On a slow link one thread compresses as hard as it can. If the link has to wait for it, up to 12 threads
+work ahead, at the hardest level that keeps up. They leave two processors alone, and give way to people's saves. On the fastest links
+large blobs go as they are stored. The receiver rebuilds and hashes on as many threads. No more is made ahead than the link carries in 150 ms, or two parcels,
+and a link gives its compressors up after 30 s without work. `hawser-bench fast-links` measures this.
+
+While a node moves over 160 Mbit/s, to other sites and its neighbours together, the threads that do so give way to all others. That needs root or `LimitNICE=-20`, which the package's service has.
+
+Up to 4 Mbit/s, in a fleet at [level](../docs/upgrades.md) 3, whatever compresses is *squeezed*: coded by context mixing, in a tenth to a third fewer bytes than by zstd.
+That takes up to one processor and 30 MB at each end. If either end falls behind the link, it goes back to zstd for a while.
+
+A save is *fresh* if it was made after the link came up, or is among its site's last 32 entries of the 15 s before. It stays so at sites to which it is passed on. A gap of up to 64 log entries
+counts as no break, or of 512 when a link reopens within 15 s in mid-catch-up. Each user at each site has a line of fresh saves, newest first, so nobody's wait for another's.
+More than 2 MiB or 512 files in one line are a flood, such as `cp -r`, and the oldest of them join the backlog.
+A fresh save does not pass the log: its own entry has to arrive first. A million entries take four minutes at 2 Mbit/s.
+
+While a site is over half an hour from having caught up, what was *lately used* comes first: the last 8,192 files that were opened
+on each node since it started, and the rest of the last 2,048 folders that those were in. That begins about 20 s after the names have arrived.
+
+`hawser fetch` takes a file or a directory, shows a progress bar, and returns when everything that was incoming there is
+readable. It knows only of changes whose log entries have arrived.
+
+**Each byte once.** A save leaves its site once, and the offices pass it on while it is still arriving: see [hubs](../docs/network.md#hubs).
+The log, requests, acknowledgements and lost packets come on top, so [a vessel's upload](../docs/performance.md#what-misses-its-target) is more than its net change.
+
+**Interruptions cost only time.** What has arrived is kept, also across a restart or a change of leader. A peer that lacks the
+bytes, sends wrong ones or falls silent is passed over for another. In a long search, the first is asked again every few tries.
+
+**A file that does not fit** gives its room back after some seconds if others are waiting, and is tried again once there is more.

@@ -82,3 +82,73 @@ go to 30 million; nothing was run at 610 million.
   library's source; random edits would hit it about once in 30,000. A test now edits around every cut.
 - Deduplication can lose a save: if the old copy of a chunk has rotted unnoticed, a new save of the same bytes would rest on
   it. So a hit reads the record and checks it first.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+### On a node's disk
+
+A file is cut into **chunks** of about 64 KiB where its bytes say so. The chunks are named in **lists**, and those in further
+lists, up to one at the top whose hash is the file's id. Chunks and lists are both **blobs**. A file of up to 16 KiB is always
+one blob, and its id is what `b3sum` prints.
+
+- Equal bytes have equal ids, and equal chunks are stored once, within a file and between files.
+- An edit makes new blobs only around itself. Runs of zeros take no space, whether they were written or are holes.
+- Blobs are compressed with zstd, and appended to **packs** in `content/packs/` with a checksum each. After the first 4,096 packs, each 4,096 have a directory under it.
+- `content/index/` says where each blob is. If it is damaged or deleted, the node makes it again from the packs.
+  A file in which a start finds a bad record is fetched from the site's other nodes before this one counts as whole. If none has it, the rest of it stays readable.
+  A pack with a sector that cannot be read at a start gets an `.unread` file. It is then never reclaimed, and each start tries it again.
+- `content/outlines/` and `content/bookmarks/` only save time, and may be deleted. The first takes about 0.015% of a store that has over a million blobs.
+
+With [`--bucket`](../docs/content.md#content-in-an-s3-cluster), each closed pack is copied to an S3 bucket and read back, and then an empty
+`.remote` file takes its place. Old versions then give way only if the bucket takes no more. At each start the node lists its
+objects, so that a disk from a backup finds the packs that were written since. If the bucket is down then, and such packs are found later,
+it counts as down until the node is restarted, and the log says so.
+
+Only the disk that the bucket names as its **owner** deletes or replaces objects. It is known by `/etc/machine-id`, the data's path and its
+inode. An image of the whole machine has the same, so a disk also stops deleting once it finds a pack that another has written.
+
+A large file is cut, stored and copied to the site's other nodes while it is being written, on several threads. A node that runs as
+root also has the kernel read 8 MiB ahead; otherwise large files are mapped more slowly. From Linux 6.6 the kernel
+neither caches nor reads ahead, except for mappings.
+
+### Damage
+
+Every read checks the hash, so damage never gives wrong bytes. A node that finds a bad blob takes a good one from another node
+of its site, and the read goes on. If the site has none, the read fails with `EIO`, since reads never wait for the wide-area
+link; the blob is fetched from another site as soon as one can be reached.
+
+A bad chunk costs only its own part of a file, also when the file is copied to a new node or the index is made again. Before a version from another
+site is shown, or called committed, the blobs of it that were here already are read, from a bucket too. While that is down, only the versions that need it wait.
+
+Reclaiming deletes nothing that it cannot read. A pack stays while a damaged blob in it is needed, and while a list that is needed has no good copy,
+that node frees no chunks at all. Delete the file that `hawser verify` names if it cannot be repaired.
+
+A **scrub** finds the damage that nobody has met. Each node begins one an hour after it starts, and a week after the last. It reads 16 MiB/s, or as much
+as it takes to finish in four days, but for no more than half of the time. After a restart it goes on where it was.
+[`hawser verify`](../docs/runbooks/damage.md#finding-damage) runs one on every node of a site, at full speed. It checks, in this order:
+
+| What | Against | If it is bad |
+|---|---|---|
+| The site log, and the metadata's tables and the files that list them | Their checksums | It is reported. When that node is restarted, it fetches a good copy from its neighbours. |
+| The files `identity` and `format` | Its checksum, and the program's format | It is written again from memory |
+| Every blob, of old versions too | Its hash | It is replaced from this node's memory, a neighbour, or else another site |
+| Every file that the site shows | The index: is it here at all? | Likewise |
+
+The metadata's journal, which has the latest changes, is checked only at a start. The site log, the tables and the packs are read past the kernel's cache: the packs from end to end,
+and then the index. What was bad in them is named and repaired only in that last part.
+
+### Old versions and deleted files
+
+A node keeps the bytes of a version for as long as the tree remembers it: for the fleet's retention (30 days, unless `hawser retention`
+says otherwise) after it was replaced or deleted, and longer while a site is away. It keeps only what it has. A version that was
+superseded before it crossed the link never came. A node that joins later, or was down, copies the old ones from its neighbours while it has room.
+
+On a disk with plenty of room, a node looks once a day for bytes that nothing names any more. It rewrites the packs that are half waste,
+resting three times as long as it works. That spares whatever was written within the retention, such as the parts of a file that is half here.
+With a retention of under eight days it looks more often, but for no more than a fifth of the time, and at 30 million files at most every 50 minutes.
+With over a million blobs it only walks the tree, until a hundredth of the store may be waste, it has looked 30 times, or it has been restarted.
+
+A new node first copies a neighbour's packs in the order in which they lie, if they are over 1 GiB and fit with room to spare, and goes on from there after a restart.
+It then fetches file by file whatever it still lacks.

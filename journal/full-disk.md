@@ -121,3 +121,85 @@ tidy up. So new `user.` attributes need room as bytes do, and the rest have an a
 Two other things were without a bound in the same way. Each open directory kept its whole listing: 500 opens of 10,000 long names is 1.3 GB of names. Listing from a live
 cursor would need no memory, but can miss a name that is being moved, so there is a limit for each user instead. And each change of a lock rewrites all of its file's locks on every node,
 so a user may have 2,048 ranges on a file. Both are counted on the node that takes the call, and never refuse another site's entry.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+### A disk that fills
+
+| As space runs out | What happens |
+|---|---|
+| Under a quarter is free | Bytes that nothing names are reclaimed more often, however new they are. |
+| Twice as much is left as in the next row (on a disk of over 80 GiB, that and a twentieth) | The disk is *tight*. History that is [not protected](../docs/content.md#what-a-full-disk-keeps) is given up, a part at a time, oldest first. Once there is none, the node raises `disk-full`. |
+| A tenth (at most 4 GiB) is left above the reserve | Content from other sites stops, and shows as `incoming`. A leader hands over to a node with room. All history that is not protected is given up, then and for ten minutes more, except [one that a running program has deleted unseen](../docs/conflicts.md#a-drawing-that-was-open-all-along). |
+| Half of that is left | Other sites' log entries stop too, apart from a few, which may be deletes. |
+| Only the reserve is left | Writes, new names and new `user.` attributes fail with `ENOSPC`, after the node has reclaimed all that it can. Writes that were accepted before then are saved. Reading, renaming, emptying and deleting go on. |
+| A quarter of the reserve is gone too, here or on a majority of the nodes | Each user but root may spend a thirty-second of the reserve on renames and changes of attributes: 2,000 of them or more. After that those too fail with `ENOSPC`, for that user, until there is room. Deleting goes on. But a file or directory with over 4 KiB of extended attributes can then be changed or deleted only by root, one every 5 s, since that writes them all again; and by nobody while the metadata cannot be written at all. Changing one of over 64 locked ranges on a file counts like a rename, and fails with `ENOLCK`. |
+
+With under 256 MiB left, calls wait their turn so that no more than 6 MiB of large extended attributes are changed or deleted in 5 s.
+
+A save that does not fit before then gets as much of the oldest unprotected history as it needs. `fallocate` has written nothing, and gets no more than a new name would.
+
+The **reserve** is a sixteenth of the disk, from 32 MiB to 2 GiB, and `df` on the mount leaves it out. On a disk with under
+4 GiB free, half of it (at most 256 MiB) is allocated to the node's own files: ahead of its two journals, and in
+`content/ballast/`, whose pieces become files of the site log, or packs. So if another program fills the disk, even one that takes
+every block as it comes free, the node still follows its site, reads, deletes and restarts. A new node waits for room to make its stores.
+Nothing needs a restart once there is room again.
+
+These are never reclaimed: what the site shows; a file that is open on that node, or that a neighbour is reading from it; unsaved writes; a transfer under way; and the
+last version that the primary holds, until it holds the next.
+
+A deleted file is normally kept, because a site that is away may have moved it, which revives it. If a full disk has given it
+up, it comes back as the version that the moving site held.
+
+In a site of several nodes, a write is refused if the node where it is made is full, or if a majority are. If one is
+full and another is down, it waits for either, unless the replacement for the one that is down is full too. A full node goes on
+answering reads, with bytes from its neighbours, and fills its gaps later.
+
+### A write has its room
+
+Each node holds a **grant**: room that it and a majority of its site have set aside for its programs. A write takes from that, or fails with `ENOSPC`.
+It is charged its uncompressed size, and up to 256 KiB for the chunks around it, until it is stored. A node that runs short stores what it has staged
+before it refuses anything.
+
+A grant is what is in use, and a 256th of the disk more (1 to 64 MiB). It is topped up in the background, and lapses 30 s after its node has fallen silent.
+With under 4 GiB free it is allocated, in `content/ballast/granted/`, where no other program can take it, and `df` leaves it out.
+
+A save waits for room, and says so in the log, only if its grant is gone: a node that held it has died and the others are full, a neighbour runs an earlier release, or
+another program has taken over 4 GiB at a stroke, or has filled the disk and [compaction has used the grant](../README.md#calls-wait-or-fail). Until then its writes are in memory. Deleting the file ends the wait.
+
+### What a full disk keeps
+
+For seven days after a version was replaced or deleted, or for the retention if that is shorter, the first row that fits says when it gives way:
+
+| The version | Gives way |
+|---|---|
+| Was deleted by root, or has been released | To anybody |
+| Was replaced or deleted by another user than the one who saved it, or was saved over a day ago | Never: the disk is full instead |
+| Was replaced or deleted in a burst that has raised `destruction`, and saved before that | Never, while the alarm stands |
+| Is a user's own and new, and root has since deleted its file | To anybody |
+| Is a user's own or root's own, and new | If that user replaced or deleted it while the disk was tight, or went on doing so in the ten minutes after; if a save of theirs needs the room; or once they have turned over a twentieth of a tight disk, or a tenth of a small one. While the disk is only tight, root's oldest go in place of those that it replaces |
+
+The seven days must have passed both by the clocks and while the site ran, so a wrong clock shortens nothing. They begin when the site
+learns of the commit; or, if the node has not restarted since, when it learnt of the change. No version counts as new if it is dated in the future, or the clock has been set back since.
+
+### Limits
+
+- A version counts as its author's by user id, so ransomware can push out what its own user saved within the last day, until it has raised `destruction`.
+- Files that one user writes and another deletes, as in a spool folder, keep their room for the seven days. Release that user's history to get it back.
+- The alarm gives files' sizes, before compression and whatever versions share.
+- Reclaiming walks the whole tree, reads the index two or three times, and then frees space a pack at a time. A save on a full disk waits for that and for
+  as many packs as it needs: at 40 TB, [by inference](forty-terabytes.md), some ten minutes. A save outwaits it if anything has been deleted
+  or replaced since the last, and is otherwise refused after a minute. The first time, every list is read from its pack too.
+- That uses up to 550 MiB of memory, and from 13 TB on more: 1.2 GiB at 40 TB. It keeps about one dead blob in a hundred until the next time. Beyond 640 million
+  blobs it takes the chunks in several turns, and reads the index again for each.
+- Opening or closing a file waits while a write to that same file is waiting for room, and so may calls in a directory where a
+  create is waiting. Just after a large delete, that is two to three seconds each time.
+- The metadata store's journal grows to 64 MB before it is reused. On a disk of a few hundred megabytes that is space which
+  deleting does not give back.
+- Beside a program that keeps the disk full, the reserve lasts for a few megabytes of changes to the metadata on the smallest disk,
+  and some tens on a large one; less if a table is due to be written. Then that node stops, and calls on it wait until there is room.
+  What it frees meanwhile goes to that program.
+- A node that has a file open and lacks its bytes has its neighbours keep them, also if it is deleted. They ask before they reclaim anything,
+  and while the node is silent they keep what it last had open.

@@ -131,3 +131,26 @@ After it, one of 192 MB took 54 s and 459 MB, with the link about nine tenths fu
 - A new link's rate is a guess. So a large file that is alone may be patched on a fast link with a round trip of over 15 ms, where plain blobs would have been quicker.
 - The test of resuming failed in two runs of five, with the file sent plain after a restart. It has held since two changes: a wish that names a level is not
   refused for the link's rate, and every new job gets its wish before its source. We did not find out which it was.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+SolidWorks, DWG, Revit and Office files, PDFs and archives hide their changes: after a small edit most of their bytes differ.
+So on a slow link the sender undoes that compression in both versions, and sends the difference as a *patch*. The receiver rebuilds the file
+and checks its hash. Stored files never change. If anything fails, or a patch would save under 3%, the file crosses as plain blobs.
+
+| | |
+|---|---|
+| Which files | Those over 32 KiB. An edit is known by its bytes, and a new file by its extension |
+| The base of a new file | The file of its kind with the nearest name: in its folder, just deleted there, or ahead of it in the same backlog. Or its namesake in the folder next door |
+| Which links | Those slower than 12 Mbit/s for each processor, of which up to eight are used. A file of under 8 MiB that is alone goes plain above 14 Mbit/s, or 8 if it has no base |
+| When | While the link carries other files. A site that is cut off from all others prepares its own saves meanwhile, and again after a restart. The primary or hub does the same for a slow site that is away, unless it has restarted or changed its leader since. Both use a quarter of their threads |
+| Processor | Low priority, except for a fresh save or `hawser fetch`, which have their own threads. What an idle link could have carried goes plain |
+| Memory | Up to about 100 MB for each thread. Up to 700 MB for each Revit or DWG file over 16 MiB, two at once |
+| Disk | At most a quarter of the room that is left for other sites' work. A patch is kept for the next site until it has been unused for 30 minutes, or longer if it is large |
+
+A file of over 8 MiB is cut into *slices* of a few megabytes, each with its own patch. They are made and applied on all threads, and each is sent as soon as it is ready.
+Whenever none is, the link carries the file's end as plain blobs. A Revit or DWG file of up to 256 MiB cannot be cut, and a file of over 16 GB has no patches.
+
+A patch resumes after a cut or a restart of either end. If both ends restart, it may begin again.
