@@ -75,3 +75,30 @@ the round trip is at least twice its shortest and 250 ms longer, and 2,000 bytes
 - A link that has little to carry, and loses over a fifth at random, can still pass for stalled.
 - An address that takes connections and says nothing delays a name's other addresses by 8 s, since handshakes go one at a time.
 - With UDP alone, joining, hails and deliveries do not work, and a link opens only to the primary or one other site.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+### Names
+
+- Every node looks up all of the fleet's names in the background, and keeps the answers in the file `names` in its data directory.
+  It asks again each hour, and every 8 s while it is trying to connect.
+- All addresses of a name are tried side by side: the name server's latest, the one that last worked, and the one from which a
+  neighbour last called. So a wrong answer from a harbour's portal does no harm, and a name that has moved is followed.
+- A node listens on the address that its own name stands for, or last stood for. If `/etc/hosts` makes that loopback, although the name
+  is not `localhost`, it asks the name server. Until it knows an address it listens on none, and raises [`not-listening`](../docs/operations.md#alarms).
+  To rule that out, give `--listen` a number and `--advertise` the name.
+
+### Links
+
+A link finds its rate and its packet size by itself and follows them, so there is nothing to tune. Its time limits follow the round trip,
+which must be under 15 s. It keeps a short queue, and gives way to traffic that builds a longer one. One that is shared or costs money [can be limited](../docs/network.md#a-metered-link).
+
+Links run over UDP (QUIC). They keep their rate on a path that loses up to a quarter of its packets at random.
+One that goes on losing half of what it sends, or a fifth while it carries little, has *stalled*, and is reopened. One that is only full has not. If the next stalls too, or
+UDP is blocked, or the MTU is under 1,228 bytes (1,248 with IPv6), the link uses TCP, and the node logs a warning. UDP is tried again after
+a minute, and then ever more rarely, down to twice an hour. TCP is a third slower on a fast satellite link, and far slower still unless
+the kernel has BBR (`modprobe tcp_bbr`).
+
+Above about 100 Mbit/s, raise `net.core.rmem_max` to 4 MB. `journal/pacing.md`, `journal/links.md` and `journal/bad-networks.md` have measurements.

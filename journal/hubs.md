@@ -80,3 +80,23 @@ each over about a minute. One run at load 490 gave 45.8, which we did not trace;
 - Where the hub is not the primary, log and content come over two connections that are paced apart. The log could follow the hub.
 - A vessel sends 1.1 to 1.7 MB beyond its change while it receives 6 MB. Asks and acknowledgements are the likely part, and were not counted apart.
 - The log's fall-back is still pairwise, so hub and standby may both pull a vessel's entries while it finds the primary late.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+Each site measures its link in both directions by the traffic that it carries, and there is nothing to configure. A site is *slow* if it has
+under 50 Mbit/s, and sites that are three times faster can carry it and its like. Until traffic shows otherwise, one that is 400 ms from all
+others counts as slow. The leader's log says when a role changes.
+
+- A slow site trades content with one office, its *hub*. In a fleet of up to 24 the primary takes two such sites, and the rest spread over the other offices.
+  Its log goes to and from the primary, or through its hub while it cannot reach that. Other links then carry only what has not come within some seconds.
+- In a fleet of over 24, the primary sends commits to eight offices, and each office passes them on to eight more and to its slow sites.
+  A site whose *feeder* passes nothing on turns to the primary within eight seconds.
+- In a fleet of five or more it keeps links only to its hub, a *standby*, the primary, and any site that its hub cannot reach. The others show
+  as "no link needed". It opens them when it needs an old version that those lack. When it returns or restarts, it opens only the primary's and one more.
+- When the hub stops answering, the standby takes over, and stays the hub for as long as the link is busy. With no office in reach, slow sites trade with each other.
+- Among the offices, a fresh small save comes straight from its author, or its author's hub. Anything else goes to the primary first, and from
+  there down a tree, or a chain if it has 4 MiB or more. An office that lacks it is passed over.
+
+A slow link with a short round trip is found out in its first seconds of full use, and may relay until then. A new leader measures afresh.

@@ -26,3 +26,17 @@ A file that waits is missing everywhere else, and each site would ask for it aga
 So over a dear link such a file is sought only once the primary has it. That was reckoned, not measured.
 
 **Without rules** the fetcher pays one item in a list for each blob, a look at each folder once a second, the receipts and the ledger's row. No catch-up was timed for that.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+Each option replaces only its own earlier setting, and `none` takes that away. `--cap`, `--first` and `--wait` may be repeated, up to 32 times. A folder goes by its path, so set it
+again after a rename. A file that is renamed out of a rule may wait ten minutes more. Sizes are as `20 GB` or `1.5TiB`, and rates as `2 Mbit/s`, `2Mbps` or `250 kB/s`.
+Hours may also be `0800-1800` or `8am-6pm`.
+
+**The log always crosses**, so a pause can be lifted from shore, and the log can take a link beyond its budget. What waits is shown as incoming, and `status` says why.
+A save that waits aboard is only there until it has crossed, and `hawser wait` waits for it. Between two vessels, a save made under a budget waits until the primary has it.
+
+The totals leave out the attempts to open a link, and a restart may forget the last 10 s or 256 kB. The parts of folders and users are estimates, and go by a path's first two names.
+If the site does not answer, the figures are those that it last gave to this node.
