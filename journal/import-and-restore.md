@@ -67,3 +67,51 @@ Two dates were wrong, with status 0:
 
 Left as it is: a bzip2 stream with a damaged first block may be called "not a tar archive".
 The compression libraries are under MIT, Apache 2.0, Zlib, 0BSD and bzip2's licence.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+It needs root, or the user who runs the node. It keeps bytes, owners, modes, POSIX access control lists, extended attributes, and the modification
+times of files and directories. **Whatever it cannot carry over exactly it lists, and then it exits 1.**
+It keeps no other times, nor the flags of `chattr` that only tune how a disk stores a file.
+
+A directory is read with the node's rights, or with root's if root gives the command, and other file systems mounted inside it are left out. An archive may be in the ustar, GNU or pax
+format, with sparse files and a label, and plain or compressed with gzip, bzip2, xz or zstd. bsdtar needs no option. GNU tar needs `--xattrs`: with neither
+that nor `--acls` the archive has no lists, and with `--acls` alone whatever has one is left out.
+
+| The source has | The import |
+|---|---|
+| GNU tar's incremental archives | Lists each unchanged file that the tree lacks, and each renamed directory, and exits with 1. It renames nothing |
+| An NFSv4, macOS or other list that says more than the mode | Closes the file or directory to all but its owner, and lists it. Samba's `security.NTACL` is kept, for Samba to enforce |
+| An attribute whose name Linux does not have, such as `com.apple.FinderInfo` | Keeps it with `user.` in front, and lists the file |
+| An attribute of over 64 KiB, or a pax record that Hawser does not know | Brings the file without it, and lists it |
+| The flag immutable, append-only or no-dump, or any flag that an archive records | Brings the file without it, and lists it. GNU tar records no flags |
+| Hard links | Makes a separate file of each name, with the same bytes and rights, and lists them. That alone is no failure |
+| Two names that differ only by case, in a fleet that ignores case | Leaves out the second, with all that is beneath it |
+| An SQLite database, or its `-wal`, `-journal` or `-shm` file | Leaves it out if the tree has a database or log for it that is not the source's. The one would damage the other |
+
+Without `--mirror`, an import never replaces or deletes a file that was there before it, and never gives anybody more rights to what is in the tree.
+If it is interrupted, run it again. A directory's file that is there with the same size, time and rights is then not read, unless the tree's bytes are found lost or damaged; an archive's is compared.
+Names that the tree has and the source's directory lacks, such as files deleted there since the last import, are listed and stay. That alone is no failure,
+and their directory keeps the time that it has.
+
+- A directory that is there already with another owner, mode or access list is left out, with all that is beneath it. If it is the right one,
+  give it the source's rights by hand and run the import again.
+- The directory that `--to` names is made like the source's top. If it is there already it stays as it is, and if it lets in people
+  whom the source's top keeps out, the import stops.
+- Where an archive has files without their directory, they go into the tree's directory of that name. If there is none, one is made that only
+  you may enter, until an archive describes it or you open it. The import lists those.
+- An archive may describe a directory only after its contents. So what goes beneath a directory of the tree that it has not described yet, the destination included, is
+  kept from users until the archive ends. If the tree's directory turns out to be more open, the archive's files in it are
+  closed to all but their owners, and listed, even if an earlier run brought them. That is the one change of rights that an import makes.
+- If an archive has a file twice, the last counts, as with `tar`. If a run was interrupted between the two, the next leaves the last out and names it: delete the file and run it again.
+  A directory that comes a second time with other rights is treated like one that was there already.
+- Owners go by number, not by name. A tar stream must be one archive: if anything but zeros follows its end, the import fails.
+  So it does, after importing all, if there are more zeros than `tar` adds by default. Zeros in place of a file's data, or within the last 10 KiB, make
+  another valid archive, and no program can notice them. Keep archives compressed, since that adds a checksum.
+
+People may go on working in the source, and need not be trusted. No link inside it is followed, nor another user's link in the path that you give. A file or directory that
+is swapped or changed while it is read is left out, as is a database or its log if the other changes meanwhile. So is the node's own data under any name. Nothing goes into a directory of the tree that has since been
+moved away, or given other rights. A path may have 4,096 bytes. In a tar stream the headers of one entry (long names, attributes, a sparse map) may
+take 8 MiB, a sparse file 16 TiB and unpacking 256 MiB of memory, and a million things may wait for the archive's end. Beyond that the import fails.

@@ -39,3 +39,25 @@ The random test failed once in seven runs: a pass returned while the kernel stil
 120 random histories of up to six passes, half of them with work in the tree too, compared each pass with its dry run and a comparison. No save was lost. That and use by hand found three faults, now mended:
 two moves that would close a loop failed every pass, a comparison after a plain import called every file new, and another path to the same source brought deleted files back.
 In 11 histories the dry run's counts were not the pass's, mostly where a name had passed between a file and a directory: it forecasts moves where the pass removes and adds. That ended when the dry run became [a rehearsal](checked-commands.md).
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+Each pass brings over the edits, renames, deletes and rights that the source has had since the last. It reads only the files whose times have changed, and those that it finds damaged in the tree, which it mends.
+People can work in Hawser meanwhile.
+
+After each step a pass checks that the tree is as the step was to leave it. If not, it names the difference, exits 1, and the next pass tries again.
+A dry run is the same pass on a private copy of the tree's metadata, in the node's data directory, so it lists exactly what a pass would do at that moment.
+
+- Use `--mirror` from the first pass, on one node, and always with the same two directories. The destination may be renamed or moved. That node remembers the pair in `mirrors` of its data directory,
+  which you can delete after the move. With no memory, a pass says so, removes nothing, and keeps both versions of each file that differs.
+- If that node comes back with an old disk and its site has gone on, the next pass says so and exits 1 (from level 4 on). It lists what only the tree has: look there for files that the source has deleted or closed.
+  What the source has touched since that disk's time, and has other rights in the tree, counts as changed on both sides.
+- So it does if the whole site has been put back, or has lost passes to `reset --log`. All rights that differ then count as changed on both sides, and files that the tree has never had are brought over again. Run `--compare` next.
+- A file that a program at this site is writing or has locked is not changed, moved or removed until a later pass. Nor is an SQLite database that has a log on either side, and no file is put beside another's log. The pass lists them, and exits 1.
+- A file that is moved onto a name in use, or whose old name is in use again, counts as an edit of those names.
+- If a node is killed in mid-pass, the next pass may take what came last for work done in Hawser, and keep it.
+- What is moved to where the pass cannot read it counts as deleted, until a pass can.
+- A pass stops if the source is another directory with none of the remembered files, as when it is not mounted.
+- A directory that the source has opened to more people, or moved into the open, is opened last, once all in it has been brought over. If it also shuts anybody out, only those whom both access lists admit get in meanwhile, or only its owner or root if the rights cannot be compared.
