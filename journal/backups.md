@@ -46,3 +46,22 @@ An edit of 1 KB in a file of 12 MB, a copy of it and a move added 133 KB.
 - Nothing is pruned. A pack could go once no manifest leads to it, but none can be compacted without rewriting the references to it.
 - An interrupted run begins its last file anew, however large.
 - `age` brings about 100 crates, many of them for translating its messages. Writing the format by hand on `ring` would spare those, and be our own cryptography.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+### Backups
+
+- It stores only the changed parts of files and of the metadata, and reads them back.
+- If nobody has changed the tree, and the last backup has all its old versions, it reads none of it. Otherwise it reads all the site's metadata: [the journal](backups.md#figures) has figures.
+- If it is interrupted or runs out of room, earlier backups stay good. The next run keeps most of the whole files that it had stored.
+- A file that no node of the site can read, a save that it has lost before sending it, or an old version that is damaged there, is named and left out, and the command exits with 1. A [missing](../docs/runbooks/damage.md#missing-versions) version that somebody has since saved over is passed over.
+- It refuses a directory whose disk is not mounted, if `/etc/fstab` names that disk or this node has backed up to it. If you have given the disk up, add `--no-disk`.
+- A second run into one place waits for the first. If they are on two nodes, the later to end fails.
+- `hawser status` and the metric `hawser_last_backup_timestamp_seconds` say how old the node's last whole backup is.
+
+### Removing old backups
+
+This removes all but the newest 30, and needs no node, so the key that may delete can stay on another machine. Without `--yes` it only says what would go.
+Backups share packs of up to 32 MiB, and a pack goes once no backup uses any of it. It refuses if a backup that would stay is damaged, or if none of them has every file.

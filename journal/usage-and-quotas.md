@@ -46,3 +46,11 @@ A quota refuses at `write`, on the node, and never at `close`, in the executor o
 - A rewrite at the same size was to need no room. `dd` and shells close a duplicate after emptying the file, which saves it empty, so the size at its opening counts too.
 - With no quota on anything shown, a node stopped looking. A folder that came back for a save at sea had then lost its quota.
 - The first test read a file just after a refused rewrite, and found it changed in 2 runs of 10. The old version is back only at the release, which follows the close.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+A node counts its tree once, and from then on only the parts that have changed. With over a million files it does so unasked, after a calm minute, and every 15 minutes.
+With over 100,000 it keeps the counts for its next start, in `census` of its data directory. It checks them against the tree, so they need no backup.
+The sums take about 100 bytes of memory for each folder.
