@@ -9,6 +9,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [What we took from Bayou, Coda and Ficus](bayou-coda-ficus.md)
 - [The baseline](baseline.md)
 - [The figures of the first releases](first-figures.md)
+- [The figures of 0.2, beside earlier versions](figures-of-0.2.md)
 - [What the fixes since 0e48e28 cost](costs.md)
 - [Every timing against 7106f08, 96617ca and other systems](against-7106f08.md)
 
