@@ -309,3 +309,45 @@ Of 3,400 seeds with backups, restores and early sealing patched in as every sixt
 - Seeds 5761911, 5250035, 4025431, 4025947, 924051 and 4221983 failed once and pass now. Nobody kept their histories, and a seed's steps change with the code, so that proves nothing.
 - By reading only: if an heir opens its epoch while it holds a reviving move as tentative, the move and its correction may be committed in different batches. 5,500 random histories aimed at that found nothing.
 - The limit of two minutes is on the wall clock. One history of seed 5004534, with 15 sites and very many forks of one file, takes 48 s of a core, and passed the limit on a busy machine.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+### What happens in a seed
+
+Two to twenty sites, a handful of names, and 40 to 200 steps. Users make, move, swap and remove files, directories and
+links, set attributes, settle conflicts, keep files open, edit from stale versions, and save in the ways of ten programs, interrupted
+anywhere. Links break half-way, go deaf in one direction and repeat messages. Bytes come late, and only from a site that
+has them. Nodes die, leaders change, sites restart or are restored from old disks, disks fill, clocks are wrong by up to
+a century, and in some seeds the primary hears nothing until the end. In half of them a site may redo only one to three
+operations in a command, so that its replays are cut into many parts and rehearsed in slices, with calls and faults in between.
+
+In every fourth seed programs lock files, and one of the names is that of a database's log.
+
+In two seeds of five the primary also hands over or calls that off, sites take over at any moment, the primary is restored or destroyed, and sites
+are retired. In one of three, drawn independently, the fleet keeps nothing that it need not. Sites acknowledge, the primary truncates, and sites are restored
+from backups that are older than the log, take over from there, work on files that have been forgotten, and adopt a state by a transfer that may break anywhere.
+
+From seed 1,000,000 on, nodes stall between the steps of a save in one seed of four. In one of six, sites are retired that work on, and trade with those that have not heard.
+
+To settle, all files are closed, the links that are up are healed, and more are added so that they form a tree. Most sites then reach the primary only through others.
+The administrator retires what has been destroyed, and takes over, at any site, only if the primary has lost its disks.
+
+### What is not checked
+
+- The reference has no drafts. A site with drafts is compared after sealing them on a copy of its rows, and that copy
+  must look like the site itself unless a draft is masking another site's change.
+- When a call seals all or part of a masking draft, its reply is checked against POSIX and its tree only against the reference.
+- So is a change of rights to a folder of two owners, which may part it.
+- A file that was renamed to a backup's name just before a cold start goes on as a new file. Like one that is renamed over another, it need not show for `OwnSaves` while newer bytes travel.
+- A file that a save has displaced, or that went empty with its node, may come back through an old handle under a new number.
+- While a site adopts a state in slices, its tree is that of no log. It is compared with the reference, and its log with the archive,
+  only after the last slice. A site that is restored while the fleet forgets need not show its earlier saves until the fleet settles.
+- Digests cover the order in which things arrived. Equal trees are required to have equal digests only once the logs are
+  equal too.
+- Every site has joined before the first call. A retired site is never told so, and is destroyed when the fleet settles. The authority is never replaced.
+- Once a primary has been restored or replaced by force, `OneOrder` allows a second order, made by a site that takes itself for the primary,
+  until the fleet settles.
+- A site has one backup, so two orders are never both truncated. `tests/all/rejoining.rs` has that case.
+- Raft, disks, the network and FUSE are outside it. `tools/e2e` covers those.

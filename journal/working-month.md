@@ -77,3 +77,22 @@ The third run had a sampling profiler of live allocations. From 240,000 saves to
 What grew was the cache of decompressed blobs (30 MB, then flat), and the mount's `Recent` maps and the store's `Hot` rows, all of which have limits. No leak showed.
 
 Nothing was changed. A large tree needs that cache, its size is fixed when the store opens, and [sizing](../docs/sizing.md) allows a node 2 GB.
+
+## The exact rules in 0.3.0
+
+This is the long form of what the manual says, with the thresholds and rare cases that it leaves out.
+
+That takes the 60 nodes of `topologies/halvard.toml` through 28 days of 15 s. Their 2,400 people, each with a user id, read and save all the time, and a few do most of it.
+
+| Days | What happens |
+|---|---|
+| 0 to 2 | Sites go to the next release, node by node. Without `--next` they only restart. The first vessel follows after its return, and then the level is raised |
+| 0 to 21 | The first vessel is away, makes 20,000 `--operations`, and returns on a geostationary link. An office moves a directory of 50,000 `--moved-files`, while the vessel edits in it and moves its new parent into it |
+| 3 to 9, 14 to 20 | Four vessels are away for three days each, and return on all three profiles. An office works in the same folders |
+| 12 to 15 | The primary is cut off |
+| Every day | An office saves a model of 100 `--model-megabytes` three times. The sites save drawings in turn: made-up ones, or with `--real DIR...` the files of folders and the edits in git repositories |
+
+It reports each catch-up, how soon small saves arrive, local waits, each site's wire bytes, and each node's processor, memory and disk. A figure **still grows** if, after three days of rest,
+it is 5% above its value at the start of every week. Then all links are cut, and the run fails unless every site has the last save of every file, byte for byte, and all nodes have one digest.
+
+The month takes about ten minutes, and on a busy machine the check seven more. It needs 32 cores, 35 GB of memory and 40 GB in `TMPDIR`. For less, give a smaller `--topology`, whose last sites are three or more `--vessels`. [The journal](working-month.md) has figures.
