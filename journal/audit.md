@@ -619,7 +619,7 @@ Eight ran at a time on 32 cores, beside compilers, at loads of 67 to 229. That t
 | 3011 to 3014, 3026 to 3029 | services, network, blackouts, metered | Held |
 
 **Seed 3001.** The primary was restored from a busy backup, with its links up. Its nodes had been superseded, so they delivered what the backup had caught, and were recovered. Six old files came back, and three copies.
-It then logged that announced saves were lost, after which [the manual](../docs/site.md#changes-that-a-backup-has-caught) lets any repeat stay. So it is kin to [restored-site-repeats-renamed-file](bugs/restored-site-repeats-renamed-file.md), but needed no cut.
+It then logged that announced saves were lost, after which [the manual](../docs/runbooks/old-disk.md#changes-that-a-backup-has-caught) lets any repeat stay. So it is kin to [restored-site-repeats-renamed-file](bugs/restored-site-repeats-renamed-file.md), but needed no cut.
 One copy was an overwritten secret, with mode 644 in a folder that had since been opened. That was first taken for a leak, wrongly: the other user tried it at every node, and could not read it.
 
 **Seed 3009.** Two offices saved one document within two seconds, each by renaming it to `NAME.previous` first. Bergen's node died after its rename. Oslo's save had returned, and Bergen had never read it.

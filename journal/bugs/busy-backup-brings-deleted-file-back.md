@@ -10,7 +10,7 @@ returning entry covers is dropped, once what replaced it has landed. The others 
 [Withdrawing](../lost-saves.md#withdrawing-has-gone) guessed from the files which change was a twin, and lost three saves. This goes by the site's own signed word, and removes nothing from
 the log. If any bytes turn out to be lost, every draft is sealed.
 
-A draft is still sealed twice where the site cannot wait or cannot find out. [docs/site.md](../../docs/site.md#changes-that-a-backup-has-caught) lists those cases. Not sealing
+A draft is still sealed twice where the site cannot wait or cannot find out. [docs/site.md](../../docs/runbooks/old-disk.md#changes-that-a-backup-has-caught) lists those cases. Not sealing
 there would keep a save that a crash had caught from the fleet.
 **Test.** `tests/defects/admitted/busy-backup-brings-deleted-file-back.sh` failed before, and passes now. `backups::*` in `crates/sim` has variants, and the cases in which
 a draft must be kept. Three tests in `saves` had demanded the second sealing. `superseded-site-keeps-its-last-save.sh` holds superseded nodes to ending their doubt.

@@ -2,7 +2,7 @@
 Status: fixed
 
 **How it showed.** A primary was restored from a busy backup while it was cut off, and a new drawing that had since been deleted came back. The audit's seeds 716 and 722 had it with links up.
-**Cause.** A site cannot tell a restore from a crash, and cannot wait for every member. [docs/site.md](../../docs/site.md#changes-that-a-backup-has-caught) lists the cases in which it seals a draft without having found out.
+**Cause.** A site cannot tell a restore from a crash, and cannot wait for every member. [docs/site.md](../../docs/runbooks/old-disk.md#changes-that-a-backup-has-caught) lists the cases in which it seals a draft without having found out.
 With links up the causes were [a superseded site's delivery](superseded-backup-brings-deleted-file-back.md) and [a loss that was none](restored-site-repeats-draft-while-catching-up.md).
 **Fix.** The site notes each new file that it seals in doubt, with the id that the file had before (`tree/src/local/repeat.rs`). If the life that made the draft later turns out to have sealed it, and that very file was deleted or
 never reached the log, it deletes the repeat. Unlike [withdrawing](../lost-saves.md#withdrawing-has-gone) it compares no files to find a twin, and it asks all that dropping the draft would have asked.
