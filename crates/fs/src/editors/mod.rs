@@ -192,8 +192,10 @@ impl Editors {
     }
 
     /// Whose save it is if `mover` renames `file` to `name`: its own, unless it does not know that name, and the file's maker does.
-    pub fn saver(&self, mover: Editor, file: Ino, name: Address) -> Editor {
+    /// A maker that has ended is in the middle of no save, so it counts only if the rename itself `replaces` a file.
+    pub fn saver(&self, mover: Editor, file: Ino, name: Address, replaces: bool) -> Editor {
         let makers = self.makers.get(&file).into_iter().flatten().flatten().rev().copied();
+        let makers = makers.filter(|maker| replaces || maker.process.may_be_running());
         [mover].into_iter().chain(makers).find(|it| self.sighting(*it, name).is_some()).unwrap_or(mover)
     }
 

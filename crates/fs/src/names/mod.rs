@@ -351,7 +351,9 @@ impl FileSystem {
         }
         let present = target.as_ref().map(|it| it.seen);
         let mover = Editor::new(self.0.threads.process_of(caller.thread), caller.uid).zip(source.as_ref());
-        let editor = mover.map(|(mover, file)| self.0.editors.lock().saver(mover, file.ino, target_name));
+        let editor = mover.map(|(mover, file)| {
+            self.0.editors.lock().saver(mover, file.ino, target_name, present.is_some())
+        });
         if let Some(editor) = editor {
             self.review_rereading(editor, target_name).await;
             self.announce_successor(editor, [&from, &to], source_name).await;
