@@ -56,7 +56,7 @@ So does a removal that release 0.2 was holding when its node was upgraded.
 
 Each ran three times. Only git's count varies, probably with whether it reads a file again whose time is too close to its index's. Whether its higher counts now are chance was not traced.
 
-One `hawser resolve --unread --dismiss` closes all. The working month, LibreOffice and FreeCAD themselves were not run. The drawing is saved by a script: a temporary file, a delete of the backup and two renames.
+One `hawser resolve --unread --dismiss` closes all. The working month, LibreOffice and FreeCAD themselves were not run, and these counts are from before `supplanted.rs`. The drawing is saved by a script: a temporary file, a delete of the backup and two renames.
 
 ## Deletes that were half of a replacement
 
@@ -88,6 +88,7 @@ That needs the same fact as any other copy, so `git checkout`, a build and `rsyn
 - That whoever fills a name works from the version which the call names. A new file's first save names its own empty version, and brought back what `rm` had deleted. The simulator found that at seed 0.
 - That a deleted fork may be forgotten while a record keeps its ancestor. The ancestor then counted as not deleted, and a restored site showed it (seed 2592).
 - That an empty version is work once something has been saved on top of it (seed 220).
+- That a version whose time has come stays due. A restored site brought a deleted one back, and it was to be forgotten while it was shown (seed 200413, `overdue-version-is-revived.ron`).
 
 ## What is left
 
@@ -96,11 +97,9 @@ That needs the same fact as any other copy, so `git checkout`, a build and `rsyn
 - A rename of a directory looks at every passing record beneath its new path in one command, and makes the copies that are due in that too.
 - Former paths are bounded: 8 in each of 16,384 rows. One that is forgotten leaves a passing record.
 - A record stays passing if its name goes to a directory or is filled by another site, or if it was made below level 5.
-- Since the merge with whole renames, and since `supplanted.rs`, only six stories have run, once each: `replacement-in-steps-loses-unread-work`, `unread-work-is-hard-to-find`, `unread-work-ends-with-the-history`,
-  `concurrent-work-is-deleted-unseen`, `stale-editor-of-a-directory-leaves-no-copy` and `work-in-turns-leaves-no-copy`. They held. The counts above are from before.
-  **Still to run:** `make lint`, all unit and e2e tests, the simulator with its tightened check, 20 repeats of the changed stories, the other stories about editors, backups' names and `.hawser`, and the upgrade from 0ec16ca0.
+- `hawser status` also counts a record whose bytes have come back as another file of that name, which `hawser conflicts` leaves out.
 - The simulator demands a lasting record only after a save in place, and so would not have found the losses above.
-- Never run: 100,000 new seeds, the working month, LibreOffice and FreeCAD, `.hawser/unread` through Samba, and many records on a full disk.
+- Never run: 100,000 new seeds (2,000 were), the working month, LibreOffice and FreeCAD, `.hawser/unread` through Samba, and many records on a full disk.
 
 ## Bugs that it ends
 

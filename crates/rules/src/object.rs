@@ -460,6 +460,8 @@ impl Branch {
     pub fn undelete(&mut self) {
         self.dismissed = None;
         self.head.concealed_by.clear();
+        // Its time had come only because it was deleted.
+        self.unread.iter_mut().filter(|it| it.version == self.head.id).for_each(|it| it.is_overdue = false);
     }
 
     /// Whether one of its versions was at `place` after some entry, and has been moved since.

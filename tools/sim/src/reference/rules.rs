@@ -336,6 +336,8 @@ impl Reference {
         for version in self.versions.values_mut().filter(|version| version.line == index) {
             (version.dismissed_by, version.outlived, version.absorbed) = (None, false, false);
         }
+        let head = self.versions.get_mut(&self.lines[index].head).expect("it was made");
+        head.unread.iter_mut().for_each(|record| record.is_overdue = false);
     }
 
     /// A change to `seen` leaves a record if another site has set that, or one made from it, aside.
