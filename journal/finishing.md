@@ -54,6 +54,7 @@ Only the closes in an open's first second of closing count. The price is that a 
 - That a paused node's emptied file could get its copy at once. Any pause during `command > file` would have shown one. It comes only if the node does not return.
 - That a `wait` need only look for silent nodes when it begins. It now looks again at its end.
   Nor is it enough to wait for the nodes that count as down: one that has just been killed does not. Each node that holds a file must answer, or be given up.
+- That whoever removes a silent node's copy means the file. A tester's colleague tidied it away, and the program's later save was lost. The return now brings the file back all the same.
 - That an open file which has merged with another site's can hand back that one's time when they part. A call then changes another file. They now show the finished one's time from the start.
 - That a refused close leaves staged writes for the next open to wait out. After a shell's redirection the site has the empty file and nothing is staged, so `cat` could be quicker than the release.
 - That an open file which is renamed over another may fall back to what it had synced. That was a header, and took a whole drawing's place (`other-nodes-rename-leaves-writes-behind`).

@@ -375,7 +375,8 @@ impl Edit<'_, '_> {
     pub fn mark_unlinked(&mut self) {
         for ino in std::mem::take(&mut self.unlinked) {
             let mut shown = self.records.iter().flat_map(|(id, record)| record.faces(*id));
-            if !shown.any(|face| face.ino == ino) && self.tree.view().kept_as(ino).is_none() {
+            let goes_on = |view: View| view.kept_as(ino).is_some() || view.is_suspended(ino);
+            if !shown.any(|face| face.ino == ino) && !goes_on(self.tree.view()) {
                 self.tree.txn.put(Table::Unlinked, unlinked_key(ino), &ino);
                 self.tree.touched.add(Event::Unlinked(ino));
             }

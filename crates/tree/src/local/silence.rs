@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Attrs, NodeId, Place};
+use hawser_model::{Attrs, NodeId, Place, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
@@ -28,8 +28,8 @@ pub(super) struct Suspended {
     hold: Hold,
     /// The unfinished file, as it was under its name.
     file: Face,
-    /// It has no copy, being empty.
-    is_hidden: bool,
+    /// The version that its copy was made as. An empty file has none.
+    copy: Option<Seen>,
     /// A rename of it would have been a save by replacement.
     is_new: bool,
     stand_in: Option<Face>,
@@ -51,6 +51,11 @@ impl View<'_> {
     /// The nodes that fell silent with unfinished files, and have been neither heard nor restarted since.
     pub fn silent_writers(&self) -> BTreeSet<NodeId> {
         self.suspended().map(|it| it.node).collect()
+    }
+
+    /// Whether a silent node's program may be about to go on with the file `ino`.
+    pub(super) fn is_suspended(&self, ino: Ino) -> bool {
+        self.suspended().any(|it| it.file.ino == ino)
     }
 
     /// Whether the `copy` that was made for a silent node is as it was, and other sites have not been sent it.
@@ -95,8 +100,8 @@ impl Tree<'_> {
 
     /// `node` will not return, so what was set aside stays so. A file that it had just emptied and closed gets its copy only now.
     pub(super) fn end_suspensions(&mut self, node: NodeId, journal: &mut dyn Journal) {
-        for Suspended { hold, file, is_hidden, stand_in, .. } in self.forget_suspended(Some(node)) {
-            if is_hidden && stand_in.is_some() && hold.was_just_closed() {
+        for Suspended { hold, file, copy, stand_in, .. } in self.forget_suspended(Some(node)) {
+            if copy.is_none() && stand_in.is_some() && hold.was_just_closed() {
                 let mut edit = Edit::new(self, file.author.uid);
                 edit.keep_copy(&file.place, file.body, &file.attrs, node);
                 edit.finish(journal);
@@ -130,7 +135,8 @@ impl Edit<'_, '_> {
         }
         let closes = closes.into_iter().map(|slot| self.face(slot).clone()).collect();
         let is_new = self.records.iter().flat_map(|(_, it)| &it.makers).any(|it| it.ino == file.ino);
-        let suspended = Suspended { node, hold, file, is_hidden: copy.is_none(), is_new, stand_in, closes };
+        let copy = copy.map(|slot| self.face(slot).seen);
+        let suspended = Suspended { node, hold, file, copy, is_new, stand_in, closes };
         self.tree.txn.put(Table::Meta, suspended.key(), &suspended);
     }
 
@@ -143,7 +149,7 @@ impl Edit<'_, '_> {
     /// Returns whether the file is held as it was before.
     fn resume(
         &mut self,
-        Suspended { node, mut hold, file, is_hidden, is_new, stand_in, .. }: Suspended,
+        Suspended { node, mut hold, file, copy: made_as, is_new, stand_in, .. }: Suspended,
     ) -> bool {
         let view = self.tree.view();
         let copy = view.thing(file.ino).ok();
@@ -152,13 +158,14 @@ impl Edit<'_, '_> {
                 .original_name()
                 .filter(|_| unfinished_by(copy.leader()) == Some(node))
                 .map(|name| Place { parent: copy.leader().place.parent, name: name.clone() }),
+            // Whoever has removed the copy has not removed the file that the program is writing.
             None => {
                 let was_copy = stand_in.is_none() && unfinished_by(&file).is_some();
                 let name = file.pinned_from.clone().filter(|_| was_copy).unwrap_or(file.place.name.clone());
-                is_hidden.then_some(Place { name, ..file.place })
+                Some(Place { name, ..file.place })
             }
         };
-        // Somebody has renamed, removed or rewritten the copy, or removed its directory.
+        // Somebody has renamed or rewritten the copy, or removed its directory.
         let Some((dir, place)) = place.and_then(|it| Some((view.directory_of(it.parent)?, it))) else {
             return false;
         };
@@ -176,6 +183,8 @@ impl Edit<'_, '_> {
         if let Some(copy) = &copy {
             let slots = self.slots_to_return(&dir, copy);
             inode = Inode { ino, ..self.take(&slots) };
+        } else if let Some(removed) = made_as {
+            self.reclaim_number(removed, ino);
         }
         inode.attrs.xattrs.remove(UNFINISHED_XATTR);
         // Programs on other nodes have gone on with the copy, or have let go of it.

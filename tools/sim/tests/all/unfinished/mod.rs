@@ -41,9 +41,11 @@ enum Step {
     ColleagueRenames,
     ColleagueCloses,
     ColleagueSaves,
+    /// The colleague removes the copy that a silence has made, and the node comes back.
+    ColleagueTidies,
 }
 
-const STEPS: [Step; 11] = [
+const STEPS: [Step; 12] = [
     Step::Empty,
     Step::Write,
     Step::Close,
@@ -55,6 +57,7 @@ const STEPS: [Step; 11] = [
     Step::ColleagueRenames,
     Step::ColleagueCloses,
     Step::ColleagueSaves,
+    Step::ColleagueTidies,
 ];
 
 fn at(dir: Ino, name: &str) -> At {
@@ -281,6 +284,15 @@ impl Story {
                 self.call(Call::Save(Save::new(file.ino, content("theirs"), Time(0))));
                 self.finished.push(Body::File(content("theirs")));
                 self.is_contested = true;
+            }
+            Step::ColleagueTidies if self.is_silent => {
+                let view = self.view();
+                let is_copy = view.stat(self.item.ino).is_ok_and(|it| it.is_copy);
+                let Some(copy) = view.locate(self.item.ino).filter(|_| is_copy && !self.item.is_copy) else {
+                    return false;
+                };
+                self.call(Call::Unlink(copy, None));
+                self.wake();
             }
             _ => return false,
         }
