@@ -802,6 +802,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [shutdown-with-slow-mappings-drops-last-writes](shutdown-with-slow-mappings-drops-last-writes.md): Stopping a site node by node lost what was written while mappings were collected
 - [simulator-misjudges-rare-histories](simulator-misjudges-rare-histories.md): The simulator's checks object to four histories that seem sound
 - [simulator-misjudges-shortened-copy](simulator-misjudges-shortened-copy.md): The simulator reports a lost save when copies with shortened names are deleted
+- [sites-credit-a-copy-differently](sites-credit-a-copy-differently.md): Sites named different authors for one conflict
 - [site-rebuilt-from-old-seed-plays-primary](site-rebuilt-from-old-seed-plays-primary.md): A site that is rebuilt from its own old seed takes itself for the primary
 - [skipped-disk-succeeds-without-the-file](skipped-disk-succeeds-without-the-file.md): Applying a skipped disk succeeds without the file
 - [skipped-move-exposes-work](skipped-move-exposes-work.md): A skipped move put private work in a public place
