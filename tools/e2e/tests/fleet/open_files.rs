@@ -187,13 +187,13 @@ fn nor_one_that_a_program_has_emptied_and_left_to_its_child() {
 }
 
 #[test]
-fn a_backup_of_a_file_that_a_shell_has_emptied_for_a_command_leaves_the_name_to_its_output() {
+fn a_backup_of_a_file_that_a_shell_has_emptied_for_a_command_leaves_no_empty_copy() {
     if !privileged() {
         return;
     }
     for knows_better in [false, true] {
         let (lab, mut program) = fleet_with_a_plan();
-        let leaves = empty_plan(&lab, &mut program, REDIRECT, knows_better, || lab.pause("vessel").unwrap());
+        empty_plan(&lab, &mut program, REDIRECT, knows_better, || lab.pause("vessel").unwrap());
         lab.snapshot_disk("vessel", "busy").unwrap();
         lab.resume("vessel").unwrap();
         program.run("os.write(output, b'newer'); os.close(output)");
@@ -202,7 +202,7 @@ fn a_backup_of_a_file_that_a_shell_has_emptied_for_a_command_leaves_the_name_to_
         lab.roll_back("vessel", "busy").unwrap();
         lab.start("vessel").unwrap();
         converge(&lab);
-        assert_plan(&lab, "newer", leaves);
+        assert_plan(&lab, "newer", Leaves::Nothing);
     }
 }
 
@@ -226,6 +226,7 @@ fn a_file_that_was_emptied_and_closed_is_empty_after_a_crash_or_has_an_empty_cop
     let mut found = listing(lab.mount("shore"));
     found.sort_by_key(String::len);
     assert!(found == ["plan = "] || found == ["plan = whole", "plan (conflict from vessel) = "], "{found:?}");
+    assert_eq!(lab.conflicts("shore").unwrap().len(), found.len() - 1);
 }
 
 #[test]
