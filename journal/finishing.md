@@ -86,6 +86,8 @@ So does one that empties a file and closes it, whether or not a job has inherite
 ## What is left
 
 - Silence still changes rows, as said above.
+- While a site has nodes of both releases, a save after a pause can end as a conflict copy: their two ways back do not know each other.
+- A silence within a second of a first close counts as a crash, so that half is logged. It should keep the name at its site, and stay held.
 - The simulator's own users make no unfinished rewrite, so no other site ever receives one there.
 - No story forces an open between a refused close and its release.
 - `make audit` has not run on this.
