@@ -693,18 +693,18 @@ Most demanded that the node guess which close was the last, which [it no longer 
 | `seeds::`, a seed with an unfinished file | The file is read as `new` | As `new*` | Weaker. Replaced below |
 | The checker's needless copies | No record for a new file of a single writer | One under a marked name for each new file whose node ended while writing it | The trade is allowed. But nothing judged the marked files themselves. Replaced below |
 
-Each of these **awaits a verdict**:
+A tester who wrote none of them has judged the replacements:
 
-| Test | Demands now |
-|---|---|
-| The five scripts of duplicates | Exactly which copies there are (in `…-by-other-ways`, of the one file whose verdict changed), and that `hawser conflicts` lists each. Two wait, after their old sleep, until the site knows that the file is still open |
-| `restored-half-passes-for-whole` | It lists the conflicts before it resolves one, and checks that the two versions are the half and the whole |
-| The three tests of a shell's redirection | Each is played twice. At its old pace it must leave one listed, empty copy, if the node has ended within the second. Once the node has learnt better it must leave none, as before |
-| `a_file_that_was_emptied_and_closed_…` | Its signal races the kernel's release, so it keeps both outcomes. The first of those three demands the one, and the new `once_it_has_been_released_it_stays_empty` the other |
-| `seeds::`, a seed with an unfinished file | The name `new`, if the node was killed within the second. Otherwise that or the marked name |
-| The checker | Each marked file, in any listing, needs a cut-off save of its own, and must hold that save's bytes. Half a new file under its real name, which a clean stop used to excuse, is now a breach at other sites and in the end |
-| `stop-loses-commits-that-wait-for-room` | The lines of the file that was open at the stop are under its marked name, and not under the real one |
-| The simulator's short stories of an unfinished file | A pause leaves no copy of an overwritten close, unless that was shared or a colleague has saved |
+| Test | Demands now | Verdict |
+|---|---|---|
+| The five scripts of duplicates | Exactly which copies there are (in `…-by-other-ways`, of the one file whose verdict changed), and that `hawser conflicts` lists each. Two wait, after their old sleep, until the site knows that the file is still open | Accepted. Each demands one set of listed copies, and the added waits only make a slow machine play the same story |
+| `restored-half-passes-for-whole` | It lists the conflicts before it resolves one, and checks that the two versions are the half and the whole | Accepted. It restores the same two versions as before, and now knows that it does |
+| The three tests of a shell's redirection | Each is played twice. At its old pace it must leave one listed, empty copy, if the node has ended within the second. Once the node has learnt better it must leave none, as before | Accepted. The old verdict stands once the node knows better, and the empty copy before that is the trade for K30. Both outcomes pass only if the first play took over a second |
+| `a_file_that_was_emptied_and_closed_…` | Its signal races the kernel's release, so it keeps both outcomes. The first of those three demands the one, and the new `once_it_has_been_released_it_stays_empty` the other | Accepted. Each outcome is demanded by a test that has no race. This one does not ask whether its copy is listed |
+| `seeds::`, a seed with an unfinished file | The name `new`, if the node was killed within the second. Otherwise that or the marked name | Accepted. The bytes are demanded as before, and the marked name passes only where the node may have outlived the close |
+| The checker | Each marked file, in any listing, needs a cut-off save of its own, and must hold that save's bytes. Half a new file under its real name, which a clean stop used to excuse, is now a breach at other sites and in the end | Accepted: stricter on halves, and each marked file has its own cause and bytes. It does not demand that a marked file is listed |
+| `stop-loses-commits-that-wait-for-room` | The lines of the file that was open at the stop are under its marked name, and not under the real one | Accepted. It demands the same bytes, and one name |
+| The simulator's short stories of an unfinished file | A pause leaves no copy of an overwritten close, unless that was shared or a colleague has saved | Stricter |
 
 ## Inode numbers at a rebuilt site
 
