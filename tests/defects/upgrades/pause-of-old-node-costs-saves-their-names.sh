@@ -10,4 +10,4 @@
 # shellcheck source=tests/defects/upgrades/paused-job.bash
 . "$(dirname "$0")/paused-job.bash"
 
-pause_job_after_upgrading bergen-1 bergen-2
+if control; then pause_job_after_upgrading; else pause_job_after_upgrading bergen-1 bergen-2; fi

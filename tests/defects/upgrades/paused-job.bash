@@ -4,7 +4,7 @@ pause_job_after_upgrading() {
     local node A B found
     up --hawser "$(realpath "${HAWSER_LAST:-$(dirname "$0")/../../../target/old/0ec16ca0}")" < <(topology_of bergen:3)
     A=$(mnt bergen-3) B=$(mnt bergen-2)
-    control || for node; do must lab install "$node" "$(realpath "$HAWSER")"; must lab stop "$node"; must lab start "$node"; done
+    for node; do must lab install "$node" "$(realpath "$HAWSER")"; must lab stop "$node"; must lab start "$node"; done
     must within 60 save "$A/plan" old
     settle
     program job
