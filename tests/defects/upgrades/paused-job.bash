@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # pause_job_after_upgrading NODE...: a site of the last release gets this one on those nodes. Then bergen-3 is paused under a job, whose saves are judged.
 pause_job_after_upgrading() {
-    local node A B found
+    local node name A B found
     up --hawser "$(realpath "${HAWSER_LAST:-$(dirname "$0")/../../../target/old/0ec16ca0}")" < <(topology_of bergen:3)
     A=$(mnt bergen-3) B=$(mnt bergen-2)
     for node; do must lab install "$node" "$(realpath "$HAWSER")"; must lab stop "$node"; must lab start "$node"; done
@@ -19,6 +19,6 @@ for file in files: os.write(file, b'half')"
     does job "os.rename('$A/temporary', '$A/chart')"
     settle
     found=$(cd "$B" && grep . -- * | xargs -d '\n')
-    [ "$(cd "$B" && grep -sx "half and the rest" chart plan survey | wc -l)" = 3 ] || shows "the site has $found"
+    for name in chart plan survey; do grep -qsx "half and the rest" "$B/$name" || shows "the site has $found"; done
     holds
 }
