@@ -318,7 +318,13 @@ impl Record {
         let removed = sketch.slots.iter().filter(|slot| slot.now.is_none() || !slot.vacancies.is_empty());
         let is_kept =
             |old: &Face| sealed.iter().any(|face| face.seen == old.seen && face.keepers != old.keepers);
+        // A held move has taken it elsewhere in the log, so this one will be skipped, and what it replaces put back.
+        let is_forestalled = |slot: &Slot| {
+            let faces = slot.shown_before().zip(slot.now.as_ref().or(slot.moved_before_removal()));
+            faces.is_some_and(|(before, now)| before.place != now.place)
+        };
         sketch.slots.iter().any(is_barred)
+            || self.admitted.is_some() && sketch.slots.iter().any(is_forestalled)
             || removed.filter_map(Slot::shown_before).any(is_kept)
             || sketch.slots.iter().flat_map(|slot| &slot.now).any(|now| now.kept.is_some())
             || bases.any(|base| self.living().all(|branch| branch.head.id != base))
