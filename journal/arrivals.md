@@ -78,6 +78,8 @@ a command climbs from each folder once, and companions take five reads.
 - Guards were made from the logged branch, so a save could carry out a move that was held.
 - Pinning was not enough for a busy unit. Fresh saves are fetched newest first, and the pinned version never had its turn. Only a real fleet showed that.
 - `status.txt` named a deleted private file that the listing hid.
+- What an entry waits for was looked up once for each file, and so missed a second fork.
+- A draft that moves a file hides a held move of it, though nothing that is shown differs.
 - Sealing a unit's drafts by their last changes is not their order. One that is changed again must be joined by those that followed its first change.
 - Only units had cuts, so a drawing that was saved with a backup faster than it crossed never arrived. A tester found that, and an empty `rebase-merge` that stopped git.
 
@@ -115,34 +117,23 @@ and random work at three sites through an upgrade, a rollback and the raising of
 - A group of entries that need each other is admitted in one command, however large it is.
 - If nobody has a pinned version any more, a busy unit waits until its writer pauses.
 
+## Timings
+
+One run of each, side by side on a 32-core EPYC with ten or eleven cores each, and one seed. This program also had the lasting records of unread work, and all else since 0.2.
+
+| `hawser-bench catch-up` | 0ec16ca0 | 1fe49cf2 |
+|---|---|---|
+| Writing the tree | 96.7 s | 108.3 s |
+| Working apart | 93.2 s | 103.7 s |
+| Catching up | 168.5 s | 172.9 s |
+| A quiet save ashore, median | 5.4 ms | 6.1 ms |
+
+Both had every byte right. A limit of 560 s ended them before they had worked out the floor. So local work is still 11 to 12% slower than in 0.2, and it is not known how much of that is due to units.
+
+In `hawser-bench moved-over`, the median save took 4.6 ms beside 99,872 to 97,597 held files, and 6.4 ms before. The 99th percentiles were 22.8 and 15.9 ms.
+
 ## What is left
 
-It is built, with its deletions, and nobody else has tried to break it yet.
-
-| What has run | Result |
-|---|---|
-| The 32 stories of these bugs and of the undone patches, once | All hold |
-| `tests/defects/arrivals`, and the two changed stories | Each holds, in one to three runs. `busy-unit-keeps-arriving` has since come to ask for six steps, not three |
-| 102 stories around the mechanism, before the last merges | 94 hold, and 6 are known failures. `withheld-version-escapes` was then changed. `damage-beyond-a-thousand-files-blocks-waits` failed four times under load. Alone it holds, but only after its `wait` has timed out, as with 0ec16ca0 |
-| Some 5,000 seeds before the last merges | Ten failed. Seven are fixed, and three are known issues, of which 0ec16ca0 has two |
-| 800 seeds after the merge of whole renames, from 0, 2^52 and 2^53 | All pass |
-
-**Local work has become slower.** `hawser-bench catch-up` and `hawser-bench moved-over` ran side by side on 16 cores each, three times for each commit in turn.
-A limit of 270 s ended every run, so there is no time for the catch-up, and none for a save beside 100,000 held moves. The second was still making its renames, with either program.
-
-| Stage of `catch-up`, median and range | 10ff6657, without this | 169ea3e3 |
-|---|---|---|
-| Writing the tree | 74.8 s (73.8 to 78.2) | 93.2 s (92.5 to 94.0) |
-| Working apart | 85.5 s (84.4 to 92.3) | 96.6 s (95.3 to 102.7) |
-
-That has not been profiled. The likely cause is `Units::add`, which climbs to the root and looks up names for each edit and each seal.
-
-In this order, it still needs:
-
-1. `make lint`, which has never run on it, and `hawser-formats`. The last merge has not been compiled.
-2. The simulator's whole suite, the crates' unit tests, `tests/schema`, and the e2e tests. Only parts of the first have run, before the merges.
-3. Twenty runs of each new or changed story, and then all stories. `twice-renamed-backup-hides-file` may hold now.
-4. A campaign of 100,000 seeds. About one in a thousand has failed so far.
-5. That slowdown traced, both benchmarks run to their ends, and verdicts on [the changed tests](test-changes.md#with-held-entries).
-6. `.hawser/past` dates a version by when it landed (`replica/src/log/landings.rs`). For a held one that is earlier than it was shown. This is by reading, and has no test.
-7. `Respell` and `PutBack` apply at once, like rights. No story has them beside a held entry.
+1. A campaign of 100,000 seeds. Of 2,000 new ones with units, four failed. Three are mended, and one is older and listed. 400 at level 4 passed.
+2. The rest of the cost of a save. A row for each directory could keep its units.
+3. `Respell` and `PutBack` apply at once, like rights. No story has them beside a held entry.

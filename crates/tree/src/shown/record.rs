@@ -50,7 +50,7 @@ pub(crate) struct Record {
     pub atime: Option<Time>,
     /// No longer written.
     #[serde(with = "Added::<2917>")]
-    pub births: Vec<[u8; 8]>,
+    pub births: Vec<Birth>,
     /// What stands for `object` in all that is shown, while some of its moves or removals are held.
     #[serde(with = "Added::<7303>")]
     pub admitted: Option<Box<Admitted>>,
@@ -58,6 +58,10 @@ pub(crate) struct Record {
     #[serde(with = "Added::<7304>")]
     pub pinned: Vec<VersionId>,
 }
+
+/// A hash by which release 0.2 found the backups that were on their way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Birth([u8; 8]);
 
 /// An object without the moves and removals that are held.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
