@@ -34,5 +34,5 @@ else
 fi
 must lab reshape bergen --rate-mbit 500 --round-trip-ms 5 --loss-percent 0
 settle
-is_right && cmp "$R/hull.dwg" "$B/hull.dwg" || shows "in the end bergen has: $(ls "$B")"
+if ! is_right || ! cmp "$R/hull.dwg" "$B/hull.dwg"; then shows "in the end bergen has: $(ls "$B")"; fi
 holds

@@ -1,6 +1,6 @@
 //! Another site's version never goes unread without a trace, its record lasts if it was saved over, and no record outlasts its history.
 
-use hawser_model::{Body, Content, Seen};
+use hawser_model::{Body, Content, Level, Seen};
 use hawser_tree::{Call, Companion, View, is_lock_name};
 
 use super::called::Called;
@@ -36,7 +36,8 @@ impl Called<'_> {
                 && name.is_some_and(|name| !is_lock_name(name) && Companion::of(name).is_none());
             let lasts =
                 |it: &Seen| has_lasting_record(it) || self.has_read(*it) || view.branch_of(*it).is_none();
-            let is_safe = is_shown || !is_saved_over || old.members.iter().any(lasts);
+            let can_last = view.level() >= Level::LASTING_RECORDS;
+            let is_safe = is_shown || !is_saved_over || !can_last || old.members.iter().any(lasts);
             ensure!(is_safe, Unread, "{:?} left no lasting record of {}", self.call, old.path);
         }
         Ok(())
