@@ -228,7 +228,7 @@ pub struct PathReport {
     #[serde(with = "Added::<3905>")]
     pub all_committed: Option<bool>,
     /// A few of the files for whose bytes another site's change to it, or beneath it, waits.
-    #[serde(default, with = "Added::<7312>")]
+    #[serde(default, with = "Added::<7312>", skip_serializing_if = "Vec::is_empty")]
     pub waits_for: Vec<String>,
     /// The nodes of this site that may have unsaved writes to it, and have not answered. JSON has it only if there are any.
     #[serde(with = "Added::<4817>", skip_serializing_if = "Vec::is_empty")]

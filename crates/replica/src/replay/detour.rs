@@ -9,7 +9,7 @@
 use hawser_model::{Action, EntryRef, Lamport, ObjectId, Op, Seen};
 use hawser_rules::{self as rules, Arrival, Context, Surroundings};
 use hawser_tree::storage::{Key, Table, load};
-use hawser_tree::{Object, OldVersion, Tree, View};
+use hawser_tree::{Branch, Object, OldVersion, Tree, View};
 use serde::{Deserialize, Serialize};
 
 use super::queue::Line;
@@ -82,8 +82,16 @@ impl Work {
     pub(super) fn note_commit(&mut self, tree: &mut Tree, op: &Op, context: &Context) {
         let id = op.seen.object;
         // Only a site that has been restored can hold a delete until the fleet forgets the file. That may end a branch.
-        let is_head = |object: &Object| object.branches.iter().any(|it| it.head.id == op.seen.version);
-        if op.action == Action::Forget && self.admitted.is_apart() && self.committed().is_some_and(is_head) {
+        // So may the forgetting of an old version, whose record has kept a branch that was due.
+        let may_end = |it: &Branch| {
+            it.head.id == op.seen.version
+                || it.removal().is_some_and(|removal| removal.forgotten)
+                    && tree.view().old_version(op.seen).is_some()
+        };
+        if op.action == Action::Forget
+            && self.admitted.is_apart()
+            && self.committed().is_some_and(|it| it.branches.iter().any(may_end))
+        {
             self.admitted.is_stale = true;
             return end(tree, id);
         }

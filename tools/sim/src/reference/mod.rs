@@ -278,6 +278,12 @@ impl Reference {
             if self.held.contains(&entry.id) && self.puts_off(op) {
                 continue;
             }
+            let may_end_line = op.action == hawser_model::Action::Forget
+                && !self.versions[&op.seen.version].forgotten
+                && self
+                    .lines_of(op.seen.object)
+                    .map(|line| self.lines[line].head)
+                    .any(|head| head == op.seen.version || self.versions[&head].outlived);
             let rule = self.apply(
                 op,
                 entry.fork_of(index),
@@ -291,7 +297,7 @@ impl Reference {
                     time: entry.time(),
                 },
             );
-            if matches!(rule, Rule::ForgetFork | Rule::ForgetFile) && self.held.is_empty() {
+            if may_end_line && self.held.is_empty() {
                 self.ended.insert(op.seen.object, self.entries);
             }
             self.fired.push(rule);
