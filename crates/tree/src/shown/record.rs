@@ -50,7 +50,7 @@ pub(crate) struct Record {
     pub atime: Option<Time>,
     /// No longer written.
     #[serde(with = "Added::<2917>")]
-    pub births: Vec<[u8; 8]>,
+    pub births: Vec<Birth>,
     /// What stands for `object` in all that is shown, while some of its moves or removals are held.
     #[serde(with = "Added::<7303>")]
     pub admitted: Option<Box<Admitted>>,
@@ -58,6 +58,10 @@ pub(crate) struct Record {
     #[serde(with = "Added::<7304>")]
     pub pinned: Vec<VersionId>,
 }
+
+/// A hash by which release 0.2 found the backups that were on their way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Birth([u8; 8]);
 
 /// An object without the moves and removals that are held.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -318,7 +322,13 @@ impl Record {
         let removed = sketch.slots.iter().filter(|slot| slot.now.is_none() || !slot.vacancies.is_empty());
         let is_kept =
             |old: &Face| sealed.iter().any(|face| face.seen == old.seen && face.keepers != old.keepers);
+        // A held move has taken it elsewhere in the log, so this one will be skipped, and what it replaces put back.
+        let is_forestalled = |slot: &Slot| {
+            let faces = slot.shown_before().zip(slot.now.as_ref().or(slot.moved_before_removal()));
+            faces.is_some_and(|(before, now)| before.place != now.place)
+        };
         sketch.slots.iter().any(is_barred)
+            || self.admitted.is_some() && sketch.slots.iter().any(is_forestalled)
             || removed.filter_map(Slot::shown_before).any(is_kept)
             || sketch.slots.iter().flat_map(|slot| &slot.now).any(|now| now.kept.is_some())
             || bases.any(|base| self.living().all(|branch| branch.head.id != base))
