@@ -22,7 +22,7 @@ What the new type changes:
 - **The device** is backed by an empty `memfd`, and clears itself with the mount. The kernel makes more on demand. Two nodes can be offered the same one, and the loser asks again.
   An unbound device would do for the mount, but the kernel would go on offering it to others.
 - **Numbers.** The mount has major 7. The watchdog's switch, the read-ahead setting and the search for dead files all assumed 0.
-- **Unmounting** waits for the server to answer `DESTROY`. So a node that refuses to start unmounts by force. A dead node's mount waits for nobody.
+- **Unmounting** waits for the server to answer `DESTROY`. So a node that refuses to start unmounts by force. A dead node's mount waits for nobody. At first [no node ever answered](bugs/unmounting-never-returns.md).
 - **A container that is killed whole.** If the node is the last to die there, it unmounts before its descriptors are closed, and waited for its own answer for ever.
   It now holds a descriptor for the namespace, which puts the two in order (`killed-container-never-ends`).
 - **The machine's `sync`** now waits for a paused node, as it does for a silent NFS server.

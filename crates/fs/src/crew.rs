@@ -22,6 +22,8 @@ const GLANCES: usize = 3;
 const BETWEEN_GLANCES: Duration = Duration::from_micros(10);
 const HALVED_EVERY: Duration = Duration::from_millis(10);
 
+const RECALL_AFTER_MS: u8 = 50;
+
 const LONGEST_POLL: Duration = Duration::from_micros(100);
 /// It always polls again after this many requests.
 const LONGEST_BREAK: u32 = 255;
@@ -34,6 +36,8 @@ pub(crate) struct Crew {
     bell_pull: UnixStream,
     /// Locked by the thread that polls.
     breaks: Mutex<Breaks>,
+    /// See [`Self::recalled_when_idle`].
+    longest_doze: PollTimeout,
 }
 
 struct Roster {
@@ -41,6 +45,8 @@ struct Roster {
     wanted: usize,
     changed_at: Instant,
     lookout: Lookout,
+    /// How often all who stood by have been sent back to the queue.
+    recalls: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -62,9 +68,23 @@ struct Breaks {
 impl Crew {
     /// So many threads begin by `serving`. Any others begin with [`Self::stand_by`].
     pub fn new(queue: BorrowedFd, serving: usize) -> io::Result<Self> {
-        let roster = Roster { serving, wanted: 1, changed_at: Instant::now(), lookout: Lookout::HasNoNews };
+        let roster = Roster {
+            serving,
+            wanted: 1,
+            changed_at: Instant::now(),
+            lookout: Lookout::HasNoNews,
+            recalls: 0,
+        };
         let (queue, (bell, bell_pull)) = (queue.try_clone_to_owned()?, UnixStream::pair()?);
-        Ok(Self { queue, roster: roster.into(), bell: bell.into(), bell_pull, breaks: Mutex::default() })
+        let (breaks, longest_doze) = (Mutex::default(), PollTimeout::NONE);
+        Ok(Self { queue, roster: roster.into(), bell: bell.into(), bell_pull, breaks, longest_doze })
+    }
+
+    /// Nobody goes on standing by once the queue has been idle for a moment. Each is spared again after its next request.
+    ///
+    /// A mount's threads stand by inside a request, and `fuser` answers an unmount only when no thread is inside one.
+    pub fn recalled_when_idle(self) -> Self {
+        Self { longest_doze: RECALL_AFTER_MS.into(), ..self }
     }
 
     /// Call it after each request. If it is true, this thread must stand by or end.
@@ -83,10 +103,11 @@ impl Crew {
 
     /// Returns when this thread is needed, as all are once the queue has been closed.
     pub fn stand_by(&self) {
+        let recalls = self.roster.lock().recalls;
         let mut bell = self.bell.lock();
         loop {
             let mut roster = self.roster.lock();
-            if roster.serving < roster.wanted {
+            if roster.serving < roster.wanted || roster.recalls != recalls {
                 roster.serving += 1;
                 return;
             }
@@ -107,7 +128,9 @@ impl Crew {
 
     fn doze(&self, bell: &mut UnixStream) {
         let mut sources = [self.queue.as_fd(), bell.as_fd()].map(|it| PollFd::new(it, PollFlags::POLLIN));
-        let _ = poll(&mut sources, PollTimeout::NONE);
+        if poll(&mut sources, self.longest_doze) == Ok(0) {
+            self.roster.lock().recalls += 1;
+        }
         if std::mem::replace(&mut self.roster.lock().lookout, Lookout::HasNews) != Lookout::Dozes {
             bell.read_exact(&mut [0]).expect("it has been rung");
         }

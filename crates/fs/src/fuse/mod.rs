@@ -215,7 +215,7 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         found.splice(..0, handshake::shortcomings(*agreed.wait(), why_plain));
         risks::judge(found, &accepted_risks)?;
         cache.notifier.get_or_init(|| session.notifier());
-        drop(crew.set(Crew::new(session.as_fd(), threads).map_err(failed)?));
+        drop(crew.set(Crew::new(session.as_fd(), threads).map_err(failed)?.recalled_when_idle()));
         if let Some(Err(error)) = gate.start_sentry(device, session.as_fd().as_raw_fd()) {
             tracing::warn!(error, "while this node is paused, its mappings will miss other nodes' saves");
         }
