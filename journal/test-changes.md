@@ -749,7 +749,8 @@ The verdicts are by a developer who wrote none of these changes.
 
 ## A wait fails while a version is missing
 
-| `missing-save-comes-back-from-old-disk`, `recovered-site-holds-up-every-wait`, the retirement in `succession.rs`, the audit's finale of a missing version | While the save is missing, `wait` had to succeed. Now `wait --allow-missing` must, and plain `wait` must exit 1 and name the file | Awaits a verdict |
-| `damaged-save-at-primary-blocks-waits`, `damaged-save-at-primary-heals`, `damaged-unsent-save-blocks-fleet`, `recover-without-the-bytes-holds-up-the-fleet`, `removed-learner-leaves-unreadable-file`, `removing-a-silent-node-drops-only-copy`, `missing-fork-leaves-no-version`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence`, `bad-sector-hides-whole-of-last-save`, `mirror-brings-lost-file-back-in-the-open`, `mirror-takes-dismissed-loss-for-delete`, `mirror-takes-lost-file-for-deleted`, `lost-bytes-of-shown-version-block-fleet`, `backup-of-running-node-commits-missing-bytes`, `backup-restored-in-place-commits-missing-bytes`, `wait-after-restore-in-place-returns-early`, and the audit's settling | Waits after the loss get `--allow-missing`, which is exactly what `wait` did before | Awaits a verdict |
-| `Lab::settle` | It takes a wait that fails only for missing versions as done, as before | Awaits a verdict |
-| `restore-since-goes-by-arrival` | Only the setup. It stepped the clock and restarted the node, to stand for two hours that pass. A node now remembers a step until the next boot, so the story removes that memory too | Awaits a verdict |
+| `missing-save-comes-back-from-old-disk`, `recovered-site-holds-up-every-wait`, the retirement in `succession.rs`, the audit's finale of a missing version | While the save is missing, `wait` had to succeed. Now `wait --allow-missing` must, and plain `wait` must exit 1 and name the file | Stricter, by a tester's reading. The audit's finale took any message with the file's name, whatever the status. It now demands status 1 and the refusal |
+| `damaged-save-at-primary-blocks-waits`, `damaged-save-at-primary-heals`, `damaged-unsent-save-blocks-fleet`, `recover-without-the-bytes-holds-up-the-fleet`, `removed-learner-leaves-unreadable-file`, `removing-a-silent-node-drops-only-copy`, `missing-fork-leaves-no-version`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence`, `bad-sector-hides-whole-of-last-save`, `mirror-brings-lost-file-back-in-the-open`, `mirror-takes-dismissed-loss-for-delete`, `mirror-takes-lost-file-for-deleted`, `lost-bytes-of-shown-version-block-fleet`, `backup-of-running-node-commits-missing-bytes`, `backup-restored-in-place-commits-missing-bytes`, `wait-after-restore-in-place-returns-early`, and the audit's settling | Waits after the loss get `--allow-missing`, which is exactly what `wait` did before | As strict: the flag changes only the status that follows a finished wait. `damaged-save-at-primary-heals` has lost it again where the bytes can be had |
+| `Lab::settle` | It takes a wait that fails only for missing versions as done, as before | As strict. That message comes only after all else has been waited for, and the digests are still compared |
+| `restore-since-goes-by-arrival` | Only the setup. It stepped the clock and restarted the node, to stand for two hours that pass. A node now remembers a step until the next boot, so the story removes that memory too | As strict: the steps that are judged and their verdicts are the same |
+| `damage-beyond-a-thousand-files-blocks-waits` | Its wait could no longer succeed, so only its second check could pass it. The wait gets `--allow-missing` | The same change as above, made by the tester who judged that |

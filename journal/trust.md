@@ -27,7 +27,7 @@ A change of attributes reaches the saves that were made meanwhile. So Kari's `ch
 | **`Entrust` follows a change that leaves a file with privileges** | Taken. Files without them pay nothing |
 
 `Entrust` takes the privileges from versions that were made from the one seen, and from every later save. A save whose author saw them says `Entrust` itself, and gets back those that the file had and its author meant,
-if the owner and group are the same. So root's save keeps a bit, and does not undo another site's `chmod u-s`. The cost: root's save loses the bit to a concurrent change of mode.
+if its owner and group are those that they were meant for. So root's save keeps a bit, and does not undo another site's `chmod u-s`. The cost: root's save loses the bit to a concurrent change of mode.
 The test is `set-id-bit-reaches-colleagues-save`, with `tools/sim/tests/all/privileges.rs`.
 
 ## A mirror under the packaged service
@@ -46,7 +46,7 @@ Ends `service-cannot-mirror-private-folders`.
 
 ## What no system can do
 
-Each has two histories that look the same to the node, and need opposite answers. The brief has a site work on alone, for weeks, and lose no confirmed save. These arguments await a check.
+Each has two histories that look the same to the node, and need opposite answers. The brief has a site work on alone, for weeks, and lose no confirmed save. [A tester has checked them](verdicts.md#trust-and-what-no-system-can-do), and accepted most only in part.
 
 **Old bytes at a cut-off site** (`cut-off-site-gives-away-old-bytes`). In one history Kari cleans her file ashore, and in the other nobody touches it. The vessel's disks and messages are the same in both.
 Root there gives the file to Ola. In the second he must be able to read it, or no site could share anything while any other is away. So he can in the first.

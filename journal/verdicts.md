@@ -502,3 +502,30 @@ A tester replaced a vessel's files in some 25 ways at two sites of one node each
 - A shell that has once written a file, and writes it again with `>` after another site has, leaves a copy. It counts as a stale editor. No other needless copy was seen.
 - **Still passing:** a file whose name goes to a directory, or is filled by another site; and `mv doc doc.bak` over a backup that another site has edited.
 - Not tried: full disks, Samba, crashes, several nodes to a site, and a mixed fleet.
+
+## Trust, and what no system can do
+
+A tester who wrote none of it tried [these changes](trust.md) together with held entries, on fleets with one node a site, once each.
+
+- **A wrong answer that 0ec16ca0 lacks, and mended:** `save-with-new-group-loses-set-id-bit`.
+- **Open, and no worse than in 0ec16ca0:** `set-id-bit-passes-to-new-group` and `restore-since-forgets-clock-step-at-boot`.
+- **Set-id bits held** against a colleague's save in both orders: with `chown`, forks, two saves, a replacement, `resolve`, `restore --at` and a held rename.
+- **Void things** took no name from four files, a set-id tool and a folder. `resolve --keep both` settles a void folder, and the choices that would delete it are refused.
+- **The loan held.** Five passes were killed half-way. No file was lost or doubled, and the node kept no descriptor. While the command was stopped, another user, the node's own user and a second pass were all refused.
+  By reading, the loan's invariant is about what the node asks. A node that has been taken over could go up from a lent descriptor, or open it again for writing, where the modes there allow its user that.
+- **A mirror** over an edit that had followed a skipped move kept the edit, whether the source deleted, changed or replaced the file.
+- Not tried: several nodes to a site, Samba, systemd itself, and a real boot.
+
+The arguments, against the brief:
+
+| Argument | Verdict | What stays a bug, or a choice |
+|---|---|---|
+| `cut-off-site-gives-away-old-bytes` | **Holds.** The vessel is the same in both histories. Its reads must reflect its own `chown`, which it may not refuse | Nothing, until it hears |
+| K55, a right that has been taken away | **Holds in part:** for reads there, for confirming the save, and for keeping its bytes | That his save takes the name everywhere, and that his moves and deletes stand. The brief allows a conflict copy, and the primary knows both changes |
+| K57, a thief at a site that has not heard | **Holds** for reading there while no word of the revocation can have come. The brief has sites trade in pairs, and be cut off for three weeks | It sets no bound. Keys that lapse after longer than any voyage would set one, and the brief allows that, since propagation may wait |
+| K60, root on a node | **Holds in part:** root can read that site's copy, and act as any user of that node | That other sites take its word for users who never work there. The primary could hold each site to a list. And encryption at rest |
+| K48, across a boot | **Holds in part:** for a step while the machine is off, if no other node that ran meanwhile can be reached | A step that the node had noticed before the boot, and one that a neighbour could tell it of. With either, the two histories differ |
+| `first-save-through-duplicate-loses-its-name` | **Holds.** The twins make the same calls with the same offsets and lengths, and any program may write either's bytes. The brief is met, since the save is a visible copy | Nothing. It is about the name after a crash or a stop, and `fsync` tells them apart |
+| K30, a crash just after a close | **Holds** for a crash between a close and its release: the kernel's request does not say that the close is the last | Nothing within that gap. The argument rests on FUSE, which the brief does not demand: a file system in the kernel sees the release before `close` returns |
+
+The last remark does not touch the twins. There a descriptor is still open, and no layer knows what the program means.

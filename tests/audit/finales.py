@@ -386,8 +386,9 @@ class Finales:
         self.got["flaws"] += [f"the missing version has no record (heard of: {heard})"] * (not comes_true(is_recorded, 120))
         for other in others:
             self.give(other, "wait", "--allow-missing", "--timeout", "80")
-            said = self.fleet.on(other, "wait", "--timeout", "80", limit=90).stderr.decode()
-            self.got["flaws"] += [f"a wait at {other} does not name the missing version"] * ("survey" not in said)
+            plain = self.fleet.on(other, "wait", "--timeout", "80", limit=90)
+            is_refused = plain.returncode == 1 and b"is missing: survey" in plain.stderr
+            self.got["flaws"] += [f"a wait at {other} does not fail for the missing version"] * (not is_refused)
             self.got["flaws"] += [f"{other} does not show the version before"] * (self.hash_at(other, "survey") != digest(first))
         if way == "bundle":
             self.give(self.dice.choice(others), "bundle", "apply", disk)

@@ -27,7 +27,7 @@ on skarv-1 conflicts | grep -q lost-save || shows "no record says that a save is
 
 must lab start terne
 for node in bergen-1 skarv-1; do
-    on "$node" wait --allow-missing --timeout 60 || shows "hawser wait does not return at $node once the bytes can be had"
+    on "$node" wait --timeout 60 || shows "hawser wait does not succeed at $node once the bytes can be had"
     [ "$(md5sum < "$(mnt "$node")/hull.dwg")" = "$whole" ] || shows "$node does not have the save"
     on "$node" conflicts | grep -q lost-save && shows "the record stays open at $node"
 done
