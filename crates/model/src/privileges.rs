@@ -45,9 +45,9 @@ impl Privileges {
         taken
     }
 
-    /// Gives back to `attrs` those of these that are also `meant`, unless the file has changed hands.
+    /// Gives back to `attrs` those of these that are also `meant`, if the file has the user and group that they were meant for.
     pub fn give_back(&self, meant: &Self, attrs: &mut Attrs) {
-        if [self, meant].iter().all(|it| (it.uid, it.gid) == (attrs.uid, attrs.gid)) {
+        if (meant.uid, meant.gid) == (attrs.uid, attrs.gid) {
             attrs.mode |= self.set_id & meant.set_id;
             if let Some(value) = self.capabilities.clone().filter(|_| self.capabilities == meant.capabilities)
             {
