@@ -18,14 +18,16 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 
-## Open, and not reached (23)
+## Open, and not reached (30)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
 - [equal-shapefiles-conflict](equal-shapefiles-conflict.md): Two sites that copy in the same shapefile get a conflict copy of each part
 - [far-chmod-refuses-owners-nfs-save](far-chmod-refuses-owners-nfs-save.md): Another site's chmod refuses the owner's save through NFS
+- [first-node-hangs-before-it-mounts](first-node-hangs-before-it-mounts.md): A new site's first node hung before it had mounted
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
 - [locked-database-falls-behind-its-unit](locked-database-falls-behind-its-unit.md): A marked folder's later changes show ahead of a database that is locked
+- [marked-file-stays-open-after-chmod](marked-file-stays-open-after-chmod.md): A marked file stays readable after its file is made private
 - [mirror-at-restored-site-keeps-what-source-closed](mirror-at-restored-site-keeps-what-source-closed.md): If the whole site that runs `import --mirror` is put back from old disks, later passes can leave open what the source has closed
 - [mirror-brings-lost-file-back-in-the-open](mirror-brings-lost-file-back-in-the-open.md): A mirror brings a lost file back where the source no longer has it
 - [mirror-takes-dismissed-loss-for-delete](mirror-takes-dismissed-loss-for-delete.md): A mirror takes a lost file whose record is closed for a deleted one
@@ -33,18 +35,23 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [nfs-listing-skips-and-repeats-names](nfs-listing-skips-and-repeats-names.md): Through NFS, the listing of a busy folder left names out and repeated others
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
 - [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
+- [pause-below-the-level-fails-rename](pause-below-the-level-fails-rename.md): Below level 5, a pause makes the rename of an open file fail
+- [pause-between-commands-publishes-half](pause-between-commands-publishes-half.md): A pause between a script's commands publishes half its output
+- [pause-during-upgrade-costs-save-its-name](pause-during-upgrade-costs-save-its-name.md): A pause during an upgrade costs a save its name
+- [removed-copy-takes-paused-save-along](removed-copy-takes-paused-save-along.md): Deleting a paused writer's copy loses its later save
 - [restore-since-forgets-clock-step-at-boot](restore-since-forgets-clock-step-at-boot.md): At a boot the node forgets that its clock was put forward
 - [restored-site-repeats-file-renamed-and-deleted](restored-site-repeats-file-renamed-and-deleted.md): A restored site repeats a new file that has since been renamed and deleted
 - [set-id-bit-passes-to-new-group](set-id-bit-passes-to-new-group.md): A set-group-id bit passes to a group that another site has given the file
 - [simulated-commit-is-taken-back-on-full-primary](simulated-commit-is-taken-back-on-full-primary.md): A file that a move revives is tentative again, if a full primary has dropped its bytes
 - [simulated-crossed-moves-leave-copy-in-quarantine](simulated-crossed-moves-leave-copy-in-quarantine.md): Four crossed moves leave a conflict copy in the quarantine that the reference does not expect
 - [simulated-save-through-renamed-temporary-file-makes-copy](simulated-save-through-renamed-temporary-file-makes-copy.md): In the simulator, a save through a handle on a temporary file makes a needless copy once that has been renamed over the document
+- [sites-credit-a-copy-differently](sites-credit-a-copy-differently.md): Sites named different authors for one conflict
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (903)
+## Fixed (904)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -817,7 +824,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [simulated-restored-site-saves-into-wrong-place](simulated-restored-site-saves-into-wrong-place.md): In the simulator, a restored site with no retention shows a file under another name than the reference
 - [simulator-misjudges-rare-histories](simulator-misjudges-rare-histories.md): The simulator's checks object to four histories that seem sound
 - [simulator-misjudges-shortened-copy](simulator-misjudges-shortened-copy.md): The simulator reports a lost save when copies with shortened names are deleted
-- [sites-credit-a-copy-differently](sites-credit-a-copy-differently.md): Sites named different authors for one conflict
 - [site-rebuilt-from-old-seed-plays-primary](site-rebuilt-from-old-seed-plays-primary.md): A site that is rebuilt from its own old seed takes itself for the primary
 - [skipped-disk-succeeds-without-the-file](skipped-disk-succeeds-without-the-file.md): Applying a skipped disk succeeds without the file
 - [skipped-move-exposes-work](skipped-move-exposes-work.md): A skipped move put private work in a public place
@@ -910,6 +916,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unlock-skips-mapped-pages](unlock-skips-mapped-pages.md): Giving up a lock did not save what was stored through a mapping
 - [unmounted-node-passes-for-ready](unmounted-node-passes-for-ready.md): A node that has been unmounted lazily passes `/ready`
 - [unmounted-volume-gives-up-every-file](unmounted-volume-gives-up-every-file.md): A start without the `content` volume gave up every file
+- [unmounting-never-returns](unmounting-never-returns.md): `umount` of a running node's tree never returned
 - [unprivileged-node-cuts-appends](unprivileged-node-cuts-appends.md): A node that may not trace its users' programs cut their long appends in two
 - [unprivileged-node-misplaces-appends](unprivileged-node-misplaces-appends.md): A node that may not trace its users' programs puts their appends in conflict copies
 - [unprivileged-node-publishes-truncation](unprivileged-node-publishes-truncation.md): With `serve --user`, a crash published the file that a shell had emptied
