@@ -167,7 +167,7 @@ A grant is what is in use, and a 256th of the disk more (1 to 64 MiB). It is top
 With under 4 GiB free it is allocated, in `content/ballast/granted/`, where no other program can take it, and `df` leaves it out.
 
 A save waits for room, and says so in the log, only if its grant is gone: a node that held it has died and the others are full, a neighbour runs an earlier release, or
-another program has taken over 4 GiB at a stroke, or has filled the disk and [compaction has used the grant](../docs/lesser-issues.md#with-a-test). Until then its writes are in memory. Deleting the file ends the wait.
+another program has taken over 4 GiB at a stroke. Until then its writes are in memory. Deleting the file ends the wait.
 
 ### What a full disk keeps
 

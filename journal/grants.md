@@ -44,8 +44,8 @@ A reviewer notes that using the piece then leaves the reserve 2 MiB short, so a 
 
 - The charge for the chunks around a write is an estimate. If it is short, the save uses a sixteenth of the reserve, and then waits.
 - A save that only empties a file can still be refused, if the file has over 4 KiB of attributes and the reserve is low. The file keeps its bytes.
-- Compaction closes a piece that is being written, or copies into it. If another program has eaten into the reserve, what that frees does not come back as a grant, and a save waits
-  (`close-waits-after-compaction-takes-its-room`, which a tester found).
+- Compaction may copy into a piece that is being written, and so use some of a grant. It no longer closes one: that freed the rest of the piece for another program, and a save waited.
+  A tester found that (`close-waits-after-compaction-takes-its-room`), and it once hung `full-disk-fails-a-reader` in a whole run.
 - `Family::Unsaved` is still honoured, for neighbours of the last release.
 
 ## Bugs that it ends

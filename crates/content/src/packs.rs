@@ -168,6 +168,12 @@ impl Packs {
         tail.allocated_bytes.saturating_sub(tail.end.offset.into())
     }
 
+    /// Whether `pack` is that piece, and some of it is left.
+    pub fn has_room_ahead(&self, pack: PackId) -> bool {
+        let tail = self.tail.lock();
+        tail.end.pack == pack && tail.allocated_bytes > tail.end.offset.into()
+    }
+
     fn begin(&self, tail: &mut Tail, make: impl FnOnce(&Path) -> io::Result<File>) -> io::Result<Arc<File>> {
         self.layout.prepare(tail.end.pack);
         let file = make(&self.path(tail.end.pack))?;

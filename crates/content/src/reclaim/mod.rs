@@ -193,7 +193,9 @@ impl Store {
         let space = self.space()?;
         let ballast_for = |pack: &Wasteful| self.0.reserve.bytes_for_compaction(&space, pack.dead_bytes);
         let fits = |pack: &Wasteful| pack.live_bytes <= ballast_for(pack).max(space.available_bytes / 2);
-        let Some(next) = std::iter::from_fn(|| waste.packs.pop()).find(fits) else { return Ok(None) };
+        // To close a piece that is being written would free the rest of it, which is granted.
+        let may_go = |it: &Wasteful| fits(it) && !packs.has_room_ahead(it.pack);
+        let Some(next) = std::iter::from_fn(|| waste.packs.pop()).find(may_go) else { return Ok(None) };
         let (pack, ballast) = (next.pack, (ballast_for(&next) > 0).then(|| self.ballast()));
         let is_remote = packs.is_remote(pack);
         if is_remote && self.0.stays.are_any() {
