@@ -736,16 +736,16 @@ The verdicts are by a developer who wrote none of these changes.
 
 ## A repeat follows its original
 
-| `backups::a_repeat_stays_if_anybody_has_chosen_or_changed_it` | Only its last story's verdict. A site sees both names and deletes the newer. If the restored site has heard of that, the file must still be under the older name. If not, it must now be under the newer, where it used to be under the older | awaits a verdict |
+| `backups::a_repeat_stays_if_anybody_has_chosen_or_changed_it` | Only its last story's verdict. A site sees both names and deletes the newer. If the restored site has heard of that, the file must still be under the older name. If not, it must now be under the newer, where it used to be under the older | Accepted. The file must still outlive the delete, under one exact name in each case |
 
 ## With the refusal of unfit machines
 
-| The lab, `lib.sh` and `run-tests` | Their nodes accept every risk, so all tests run where they ran before. `unfit-machine-is-served` accepts none | Awaits a verdict |
-| `hidden-append-by-flag-is-misplaced` | Split. A node without `CAP_SYS_PTRACE` is now refused, which `unfit-machine-is-served` demands. This script hides the flag by `io_uring` instead, with the same verdict, and is still a known failure | Awaits a verdict |
-| `syncfs-saves-nothing` | Unchanged from Linux 6.18. On an older kernel it demands that the node has found the risk | Awaits a verdict |
-| `older-kernel-reads-zeros` | It let a refusal pass. It now accepts the risk, and always plays its story | Awaits a verdict |
-| `a_stop_saves_mapped_pages_and_syncfs_saves_the_rest` | It knows a kernel that sends no `syncfs` by the log's new words | Awaits a verdict |
-| `paused-node-maps-old-version` | Split. It now pauses the gate too, with the same verdict, and is still a known failure. `paused-node-keeps-its-pages` pauses the node alone, and waits for the pages to go, since how soon they do is a matter of speed | Awaits a verdict |
+| The lab, `lib.sh` and `run-tests` | Their nodes accept every risk, so all tests run where they ran before. `unfit-machine-is-served` accepts none | Accepted. Those nodes only warned before, and no verdict changes. A node that falls back to plain FUSE for no reason still fails `syncfs-saves-nothing` |
+| `hidden-append-by-flag-is-misplaced` | Split. A node without `CAP_SYS_PTRACE` is now refused, which `unfit-machine-is-served` demands. This script hides the flag by `io_uring` instead, with the same verdict, and is still a known failure | Accepted. Rule 9 allows the refusal, and what is left has the same verdict and is still listed |
+| `syncfs-saves-nothing` | Unchanged from Linux 6.18. On an older kernel it demands that the node has found the risk | Accepted. It was a known failure on every kernel, and rule 9 covers the older ones |
+| `older-kernel-reads-zeros` | It let a refusal pass. It now accepts the risk, and always plays its story | Stricter |
+| `a_stop_saves_mapped_pages_and_syncfs_saves_the_rest` | It knows a kernel that sends no `syncfs` by the log's new words | Stricter, since its last check now runs from Linux 6.18 |
+| `paused-node-maps-old-version` | Split. It now pauses the gate too, with the same verdict, and is still a known failure. `paused-node-keeps-its-pages` pauses the node alone, and waits for the pages to go, since how soon they do is a matter of speed | Accepted. It stays a known failure. No test shows that the pages go before the save returns, so the bug is not ended for a paused node either |
 
 ## A wait fails while a version is missing
 

@@ -502,3 +502,34 @@ A tester replaced a vessel's files in some 25 ways at two sites of one node each
 - A shell that has once written a file, and writes it again with `>` after another site has, leaves a copy. It counts as a stale editor. No other needless copy was seen.
 - **Still passing:** a file whose name goes to a directory, or is filled by another site; and `mv doc doc.bak` over a backup that another site has edited.
 - Not tried: full disks, Samba, crashes, several nodes to a site, and a mixed fleet.
+
+## The kernel's limits and old disks, at 7bc59718
+
+A tester read [both](kernel.md) [designs](old-disks.md), and tried them on Linux 7.3, once each unless a story is named.
+
+- **A hang that 0ec16ca0 lacks, and mended:** [`umount` of a running node](bugs/unmounting-never-returns.md). It still waits for a paused one, where it used to return.
+- **Held:** stores, appends, SQLite in WAL mode and programs that run from the mount, through 40 short pauses (`short-pauses-lose-nothing-mapped`). `syncfs` in the middle of rewrites and a transaction (`sync-sends-out-no-half`).
+- 0ec16ca0 does not start on the mount that a crashed node has left, and says "File exists". After `umount` it has all files. Its commands do not know a path in the new mount.
+- **No spurious fence** in restarts, an old disk, a restored site, a pause, or ten changes of release among three nodes.
+- **Deliveries** that were killed at three points lost nothing. One that is made twice [leaves a needless copy](bugs/second-delivery-repeats-unfinished-copy.md).
+  With an open WAL database the node delivers all else, waits, and says why. The site then shows that database without the commits in its log.
+- **Repeats:** of seven, none lost bytes or left a private folder. One whose original has since been edited is a listed copy. If that original has also left a private folder, the repeat stays there under its old name, with no record.
+- Eight nodes started, stopped and were killed 96 times beside 600 loop mounts. None fell back to plain FUSE, no mount failed, and no device stayed taken.
+- Not tried: a `sync` of the whole machine, a start without root (`/dev/fuse` was root's alone), `recover` beside a fence, and any real older kernel.
+
+| Argument | What it proves | What it does not |
+|---|---|---|
+| K10 | A save is lost with its only disk, if no link was up | One bad sector need not lose it. The log has parity, and file bytes could |
+| K9 | The primary's own saves and commands are lost with all its disks, if no other site has heard. The brief's `committed` names one site | Old versions that other sites had, and dropped on the primary's word. The brief promises no history |
+| K43, K147 | Old answers, until the site hears another site or a later node | The time after that. And a restore that the node knows of is no such pair of histories: there it could wait, but then could not serve a vessel that is cut off |
+| K11 | A retired site confirms saves until it hears | That they need a rescue by hand |
+| K15 | Old reads, if two nodes of three are to start by themselves. Without the option the site waits, and is right | The loss |
+| A paused machine's mappings | Old pages on a machine that is paused or starved, as long as mappings exist and no save waits for a minority (P12) | A dead node's mappings, a changed page, and a node that has lost one path. In each, something runs that could act |
+| Directory locks | Under FUSE, `LOCK_NB` cannot be exact: it grants twice, refuses a free lock, or every open waits | That two nodes get the lock. Permits prevent that, at the price of a wait or a refusal, and a `flock` that may block could be exact. **Not accepted as a whole** |
+| `RWF_APPEND` through `io_uring` | Under FUSE, calls that overlap at two nodes need a copy or a refusal | Calls that follow each other, as in the script. If each such write took a round, the next kernel could have the new size first. **Not accepted as a whole** |
+| `splice` through `io_uring` | The gate cannot tell it from a read | No pair of histories is given, and it names two cures. **Not accepted** |
+
+The brief does not prescribe FUSE, so the last three would at most be limits of that choice. Their lines stay among the known issues.
+
+**Two lines that left the README** did so rightly, though neither sighting was reproduced. For a vessel's lasting `EIO`, a cause that fits its 30 s was mended and has a unit test; the story shows only that the plain case holds.
+For the save that was unreadable after `wait`, the story makes the trial that was asked for, with threads refused, and a dead node's error is no wrong answer. That the node had died remains an inference.
