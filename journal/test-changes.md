@@ -656,6 +656,8 @@ Each of these demanded that a change shows ahead of bytes which it [now waits fo
 | The simulator's `resolve` | It makes its calls in `in_safe_order`, as a node does | As strict, by a tester |
 | The reference's `keep_directories` | A directory whose making in a unit is held does not outlast its removal | As strict, by the developer, who did not write it. The tree must still equal the reference, and only an empty directory that its author has removed is left out |
 | The reference's saves on forgotten versions | They descend from the file's first version, as `rules/src/forget.rs` says | As strict, by a tester: it is the stated rule, and the tree must still equal the reference |
+| The reference's `ended` | A held change stops being put off when a line's head is forgotten, or an old version beside a line that is due. It went by the rule's name, to which lasting records gave other meanings | Awaits a verdict |
+| The simulator's `Unread` | In the new seeds at level 4 it demands a record, but not one that lasts, since that level has none. Nothing changes at level 5 | Awaits a verdict |
 | The simulator's `names_outlast_adoption` | It has the old check's one excuse, for a third site's doing, and no other. It does not run below level 5 outside adoptions | As strict, by a tester: for adoptions it is the old check again |
 
 ## With lasting records
@@ -696,18 +698,18 @@ Most demanded that the node guess which close was the last, which [it no longer 
 | `seeds::`, a seed with an unfinished file | The file is read as `new` | As `new*` | Weaker. Replaced below |
 | The checker's needless copies | No record for a new file of a single writer | One under a marked name for each new file whose node ended while writing it | The trade is allowed. But nothing judged the marked files themselves. Replaced below |
 
-Each of these **awaits a verdict**:
+A tester who wrote none of them has judged the replacements:
 
-| Test | Demands now |
-|---|---|
-| The five scripts of duplicates | Exactly which copies there are (in `…-by-other-ways`, of the one file whose verdict changed), and that `hawser conflicts` lists each. Two wait, after their old sleep, until the site knows that the file is still open |
-| `restored-half-passes-for-whole` | It lists the conflicts before it resolves one, and checks that the two versions are the half and the whole |
-| The three tests of a shell's redirection | Each is played twice. At its old pace it must leave one listed, empty copy, if the node has ended within the second. Once the node has learnt better it must leave none, as before |
-| `a_file_that_was_emptied_and_closed_…` | Its signal races the kernel's release, so it keeps both outcomes. The first of those three demands the one, and the new `once_it_has_been_released_it_stays_empty` the other |
-| `seeds::`, a seed with an unfinished file | The name `new`, if the node was killed within the second. Otherwise that or the marked name |
-| The checker | Each marked file, in any listing, needs a cut-off save of its own, and must hold that save's bytes. Half a new file under its real name, which a clean stop used to excuse, is now a breach at other sites and in the end |
-| `stop-loses-commits-that-wait-for-room` | The lines of the file that was open at the stop are under its marked name, and not under the real one |
-| The simulator's short stories of an unfinished file | A pause leaves no copy of an overwritten close, unless that was shared or a colleague has saved |
+| Test | Demands now | Verdict |
+|---|---|---|
+| The five scripts of duplicates | Exactly which copies there are (in `…-by-other-ways`, of the one file whose verdict changed), and that `hawser conflicts` lists each. Two wait, after their old sleep, until the site knows that the file is still open | Accepted. Each demands one set of listed copies, and the added waits only make a slow machine play the same story |
+| `restored-half-passes-for-whole` | It lists the conflicts before it resolves one, and checks that the two versions are the half and the whole | Accepted. It restores the same two versions as before, and now knows that it does |
+| The three tests of a shell's redirection | Each is played twice. At its old pace it must leave one listed, empty copy, if the node has ended within the second. Once the node has learnt better it must leave none, as before | Accepted. The old verdict stands once the node knows better, and the empty copy before that is the trade for K30. Both outcomes pass only if the first play took over a second |
+| `a_file_that_was_emptied_and_closed_…` | Its signal races the kernel's release, so it keeps both outcomes. The first of those three demands the one, and the new `once_it_has_been_released_it_stays_empty` the other | Accepted. Each outcome is demanded by a test that has no race. This one does not ask whether its copy is listed |
+| `seeds::`, a seed with an unfinished file | The name `new`, if the node was killed within the second. Otherwise that or the marked name | Accepted. The bytes are demanded as before, and the marked name passes only where the node may have outlived the close |
+| The checker | Each marked file, in any listing, needs a cut-off save of its own, and must hold that save's bytes. Half a new file under its real name, which a clean stop used to excuse, is now a breach at other sites and in the end | Accepted: stricter on halves, and each marked file has its own cause and bytes. It does not demand that a marked file is listed |
+| `stop-loses-commits-that-wait-for-room` | The lines of the file that was open at the stop are under its marked name, and not under the real one | Accepted. It demands the same bytes, and one name |
+| The simulator's short stories of an unfinished file | A pause leaves no copy of an overwritten close, unless that was shared or a colleague has saved | Stricter |
 
 ## Inode numbers at a rebuilt site
 
@@ -749,7 +751,8 @@ The verdicts are by a developer who wrote none of these changes.
 
 ## A wait fails while a version is missing
 
-| `missing-save-comes-back-from-old-disk`, `recovered-site-holds-up-every-wait`, the retirement in `succession.rs`, the audit's finale of a missing version | While the save is missing, `wait` had to succeed. Now `wait --allow-missing` must, and plain `wait` must exit 1 and name the file | Awaits a verdict |
-| `damaged-save-at-primary-blocks-waits`, `damaged-save-at-primary-heals`, `damaged-unsent-save-blocks-fleet`, `recover-without-the-bytes-holds-up-the-fleet`, `removed-learner-leaves-unreadable-file`, `removing-a-silent-node-drops-only-copy`, `missing-fork-leaves-no-version`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence`, `bad-sector-hides-whole-of-last-save`, `mirror-brings-lost-file-back-in-the-open`, `mirror-takes-dismissed-loss-for-delete`, `mirror-takes-lost-file-for-deleted`, `lost-bytes-of-shown-version-block-fleet`, `backup-of-running-node-commits-missing-bytes`, `backup-restored-in-place-commits-missing-bytes`, `wait-after-restore-in-place-returns-early`, and the audit's settling | Waits after the loss get `--allow-missing`, which is exactly what `wait` did before | Awaits a verdict |
-| `Lab::settle` | It takes a wait that fails only for missing versions as done, as before | Awaits a verdict |
-| `restore-since-goes-by-arrival` | Only the setup. It stepped the clock and restarted the node, to stand for two hours that pass. A node now remembers a step until the next boot, so the story removes that memory too | Awaits a verdict |
+| `missing-save-comes-back-from-old-disk`, `recovered-site-holds-up-every-wait`, the retirement in `succession.rs`, the audit's finale of a missing version | While the save is missing, `wait` had to succeed. Now `wait --allow-missing` must, and plain `wait` must exit 1 and name the file | Stricter, by a tester's reading. The audit's finale took any message with the file's name, whatever the status. It now demands status 1 and the refusal |
+| `damaged-save-at-primary-blocks-waits`, `damaged-save-at-primary-heals`, `damaged-unsent-save-blocks-fleet`, `recover-without-the-bytes-holds-up-the-fleet`, `removed-learner-leaves-unreadable-file`, `removing-a-silent-node-drops-only-copy`, `missing-fork-leaves-no-version`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence`, `bad-sector-hides-whole-of-last-save`, `mirror-brings-lost-file-back-in-the-open`, `mirror-takes-dismissed-loss-for-delete`, `mirror-takes-lost-file-for-deleted`, `lost-bytes-of-shown-version-block-fleet`, `backup-of-running-node-commits-missing-bytes`, `backup-restored-in-place-commits-missing-bytes`, `wait-after-restore-in-place-returns-early`, and the audit's settling | Waits after the loss get `--allow-missing`, which is exactly what `wait` did before | As strict: the flag changes only the status that follows a finished wait. `damaged-save-at-primary-heals` has lost it again where the bytes can be had |
+| `Lab::settle` | It takes a wait that fails only for missing versions as done, as before | As strict. That message comes only after all else has been waited for, and the digests are still compared |
+| `restore-since-goes-by-arrival` | Only the setup. It stepped the clock and restarted the node, to stand for two hours that pass. A node now remembers a step until the next boot, so the story removes that memory too | As strict: the steps that are judged and their verdicts are the same |
+| `damage-beyond-a-thousand-files-blocks-waits` | Its wait could no longer succeed, so only its second check could pass it. The wait gets `--allow-missing` | The same change as above, made by the tester who judged that |
