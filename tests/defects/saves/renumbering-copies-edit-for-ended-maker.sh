@@ -20,5 +20,5 @@ must lab heal skarv
 # The second is for a copy that the first has brought about.
 settle
 settle
-[ "$(cd "$B" && echo *)" = "s2 s3" ] && grep -q edited "$B/s3" || shows "the office has: $(ls -m "$B")"
+{ [ "$(cd "$B" && echo *)" = "s2 s3" ] && grep -q edited "$B/s3"; } || shows "the office has: $(ls -m "$B")"
 holds

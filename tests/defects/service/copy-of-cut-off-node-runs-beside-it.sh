@@ -24,9 +24,9 @@ must save "$A/hull.dwg" 1
 must lab cut bergen-1
 control && { must lab heal; must save "$A/hull.dwg" 2; holds; }
 
-trap '[ -z "${copy:-}" ] || kill "$copy" 2>/dev/null; umount -l "$T/trial" 2>/dev/null; finish' EXIT
+trap '[ -z "${trial:-}" ] || kill "$trial" 2>/dev/null; umount -l "$T/trial" 2>/dev/null; finish' EXIT
 beside "$HAWSER" lab exec bergen-4 "$HAWSER" serve --data "$T/backup" --mount "$T/trial" --listen 10.42.1.4:7400 >"$T/trial.log" 2>&1
-copy=$!
+trial=$!
 must within 90 grep -qx 1 "$T/trial/hull.dwg"
 program holder
 must does holder "import fcntl; f = os.open('$T/trial/parts.db', os.O_RDWR); fcntl.flock(f, fcntl.LOCK_EX)"
@@ -42,8 +42,8 @@ does holder "os.write(f, b'1'); os.fsync(f); os.close(f)" || shows "the holder's
 must save "$B/hull.dwg" 2
 [ "$(timeout 60 cat "$T/trial/hull.dwg")" = 2 ] || shows "a read on the copy was old"
 
-must kill "$copy"
-must within 60 have_ended "$copy"
+must kill "$trial"
+must within 60 have_ended "$trial"
 launch bergen-1
 within 90 grep -qx 2 "$A/hull.dwg" || shows "the original does not take its place back once the copy has stopped"
 holds
