@@ -18,7 +18,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 
-## Open, and not reached (30)
+## Open, and not reached (31)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
@@ -41,6 +41,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [removed-copy-takes-paused-save-along](removed-copy-takes-paused-save-along.md): Deleting a paused writer's copy loses its later save
 - [restore-since-forgets-clock-step-at-boot](restore-since-forgets-clock-step-at-boot.md): At a boot the node forgets that its clock was put forward
 - [restored-site-repeats-file-renamed-and-deleted](restored-site-repeats-file-renamed-and-deleted.md): A restored site repeats a new file that has since been renamed and deleted
+- [second-delivery-repeats-unfinished-copy](second-delivery-repeats-unfinished-copy.md): A node that delivers twice leaves two copies of an unfinished rewrite
 - [set-id-bit-passes-to-new-group](set-id-bit-passes-to-new-group.md): A set-group-id bit passes to a group that another site has given the file
 - [simulated-commit-is-taken-back-on-full-primary](simulated-commit-is-taken-back-on-full-primary.md): A file that a move revives is tentative again, if a full primary has dropped its bytes
 - [simulated-crossed-moves-leave-copy-in-quarantine](simulated-crossed-moves-leave-copy-in-quarantine.md): Four crossed moves leave a conflict copy in the quarantine that the reference does not expect
