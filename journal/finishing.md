@@ -19,8 +19,8 @@ After 10 s of silence the site set each rewrite aside, and the node tried to und
 | It has been held for ten minutes and is new or has been closed, or `hawser wait` has waited 20 s for it | It is *shared*: a second file under the marked name, which goes in the entry that ends the hold | `unfinished.rs` |
 | Its node is silent | Its hold is *suspended*. The last finished version stands in, and the copy stays held. The node's next order undoes that, in the site log, before it does anything else | `silence.rs` |
 
-A copy's mark, `hawser.unfinished`, names the node that wrote it. Only that node's save, or one that replaces all, takes the name back. That replaces the rows that `resume.rs` kept.
-Suspension, sharing and the copy of writes under a lost lock need level 5. Below it, silence ends the hold, a save after a pause leaves a needless copy, and held bytes wait for their release.
+A copy's mark, `hawser.unfinished`, names the node that wrote it. Only that node's save, or one that replaces all, takes the name back.
+Suspension, sharing and the copy of writes under a lost lock need level 5. Below it, held bytes wait for their release, and a silence is handled as in 0ec16ca0 (`resume.rs`, `fs/src/open/comeback.rs`): a new file keeps its name, and a rewrite's node takes it up again.
 
 ## Options
 
@@ -52,6 +52,7 @@ Only the closes in an open's first second of closing count. The price is that a 
 - That a close which may be the last lets another node's save begin afresh. Two nodes' restatements then made a half public. The holds now merge, and the overwritten close is kept for a copy.
 - That emptying an empty file changes nothing. `echo >/dev/stderr` then finished its job's output.
 - That a paused node's emptied file could get its copy at once. Any pause during `command > file` would have shown one. It comes only if the node does not return.
+- That the old way back could go at once. Either release may lead a half-upgraded site, and either may write, so both must read and write the same rows. A tester's finished saves stayed copies.
 - That a `wait` need only look for silent nodes when it begins. It now looks again at its end.
   Nor is it enough to wait for the nodes that count as down: one that has just been killed does not. Each node that holds a file must answer, or be given up.
 - That whoever removes a silent node's copy means the file. A tester's colleague tidied it away, and the program's later save was lost. The return now brings the file back all the same.
@@ -86,7 +87,7 @@ So does one that empties a file and closes it, whether or not a job has inherite
 ## What is left
 
 - Silence still changes rows, as said above.
-- While a site has nodes of both releases, a save after a pause can end as a conflict copy: their two ways back do not know each other.
+- `resume.rs` and `comeback.rs` can go once no fleet may be below level 5.
 - A silence within a second of a first close counts as a crash, so that half is logged. It should keep the name at its site, and stay held.
 - The simulator's own users make no unfinished rewrite, so no other site ever receives one there.
 - No story forces an open between a refused close and its release.

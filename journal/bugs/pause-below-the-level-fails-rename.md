@@ -1,5 +1,5 @@
 # Below level 5, a pause makes the rename of an open file fail
-Status: open
+Status: fixed
 
 **How it showed.** A tester paused a node of an upgraded site at level 4. After its return, a job there got `ENOENT` when it renamed its open temporary file. With 0ec16ca0 the rename succeeds.
 

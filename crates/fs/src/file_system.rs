@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use hawser_content::Space;
 use hawser_model::Time;
-use hawser_site::{Change, Position, Site, View};
+use hawser_site::{Change, Fence, Position, Site, View};
 use hawser_tree::{At, Event, Ino, Item};
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
@@ -28,6 +28,7 @@ use crate::names::listing::{DirHandle, ListingMemory};
 use crate::names::nameless::Nameless;
 use crate::names::respelling::LastLookups;
 use crate::open::autosave::autosave;
+use crate::open::comeback::watch_for_comeback;
 use crate::open::file::OpenFile;
 use crate::open::handles::{Handle, Handles};
 use crate::open::own_side::Runs;
@@ -86,6 +87,8 @@ pub(crate) struct Shared {
     pub indexes: IndexMemory,
     pub editors: Mutex<Editors>,
     pub writers: Mutex<Writers>,
+    /// How often this node had lost something when it last [took up its rewrites](crate::open::comeback).
+    pub taken_up_at: Mutex<Fence>,
     pub last_lookups: Mutex<LastLookups>,
     pub searches: Mutex<Searches>,
     pub documents: Mutex<Documents>,
@@ -151,6 +154,7 @@ impl FileSystem {
             handles: Handles::new(),
             dir_handles: Handles::new(),
             writers: Mutex::new(Writers::new()),
+            taken_up_at: Mutex::default(),
             listings: ListingMemory::default(),
             indexes: IndexMemory::default(),
             last_lookups: Mutex::new(LastLookups::new()),
@@ -169,6 +173,7 @@ impl FileSystem {
             found: Mutex::new(Recent::new(REMEMBERED_ITEMS)),
             _tasks: {
                 tasks.spawn(autosave(shared.clone()));
+                tasks.spawn(watch_for_comeback(shared.clone()));
                 tasks.spawn(clear_up_after_dead_nodes(shared.clone()));
                 tasks.spawn(lock_mappings(shared.clone()));
                 tasks

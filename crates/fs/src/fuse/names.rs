@@ -53,7 +53,8 @@ impl Adapter {
         let work = async move {
             gate_is_up.await;
             fs.admit_workstations_into(caller, ino(parent))?;
-            let (found, true_name) = fs.lookup_for(Some(caller), ino(parent), &name).await?;
+            let look = || fs.lookup_for(Some(caller), ino(parent), &name);
+            let (found, true_name) = fs.with_rewrites_in_place(look).await?;
             cache.up_to_date(found.ino).await;
             let Some(true_name) = true_name else { return Ok((found, None)) };
             Ok((found, Some(Detour::choose(&fs, caller.thread, (ino(parent), name), true_name).await)))

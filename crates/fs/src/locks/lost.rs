@@ -84,6 +84,8 @@ impl FileSystem {
         }
         let (site, call, found) = (&self.0.site, &call, &found);
         let attempt = |fence| async move {
+            // The node may have been given up since the kernel looked the names up.
+            self.take_up_rewrites().await;
             match found.clone() {
                 Some(found) => site.move_fenced(fence, by.uid, call.clone(), found).await,
                 None => site.call_fenced(fence, by.uid, call.clone(), Cargo::default()).await,

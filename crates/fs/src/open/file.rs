@@ -348,7 +348,8 @@ impl State {
             // An unfinished file has lost its name if the site has set it aside.
             let has_just_replaced = !self.item.is_copy
                 && item.seen.object != self.item.seen.object
-                && !item.attrs.xattrs.contains_key(UNFINISHED_XATTR);
+                && !item.attrs.xattrs.contains_key(UNFINISHED_XATTR)
+                && rows.tree().interrupted_on(self.item.ino) != Some(site.node());
             self.has_lost_no_name = item.is_copy && (self.has_lost_no_name || has_just_replaced);
             // Equal files under one name show as one, under the least number. They may part again,
             // and the handles must then be left with their own.

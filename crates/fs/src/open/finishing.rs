@@ -161,6 +161,7 @@ impl FileSystem {
         let site = &self.0.site;
         state.observe(site, &site.fresh().await);
         match state.shown {
+            true if site.view().tree().interrupted_on(state.item.ino) == Some(site.node()) => true,
             true => state.item.is_copy && state.item.attrs.xattrs.contains_key(UNFINISHED_XATTR),
             // Only an empty file is set aside without a copy. Any other has been removed since.
             false => state.base().size == 0 && file.is_linked(site, state),

@@ -5,6 +5,7 @@
 pub(crate) mod appends;
 pub(crate) mod autosave;
 pub(crate) mod closing;
+pub(crate) mod comeback;
 pub(crate) mod file;
 pub(crate) mod finishing;
 pub(crate) mod handles;

@@ -28,6 +28,7 @@ mod repeat;
 mod replace;
 pub(crate) mod rescue;
 pub(crate) mod resolution;
+mod resume;
 mod save;
 mod seal;
 mod silence;

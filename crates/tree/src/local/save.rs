@@ -126,10 +126,16 @@ impl Edit<'_, '_> {
             let dir = self.directory_of(file);
             let slots = self.slots_to_save(&dir, file);
             self.keep_both(&dir, &slots, inode, None);
+        } else if stale.is_none() && self.resume(save, Some(file), &inode) {
+            // It has its name again.
         } else if is_set_aside && is_own && !save.writing.is_unasked && self.may_reclaim(file, save) {
             self.take_name_back(file, inode);
         } else {
-            self.save_over(file, inode, stale, !is_set_aside && self.may_reclaim(file, save));
+            let view = self.tree.view();
+            let is_half = is_set_aside
+                || view.builds_on_anothers_half(save)
+                || save.writing.is_unasked && view.interrupted_on(save.ino).is_some();
+            self.save_over(file, inode, stale, !is_half && self.may_reclaim(file, save));
         }
         self.saved = Some(save.ino);
         // The log that these commits came from is about to say that nobody need wait for it.
@@ -149,6 +155,11 @@ impl Edit<'_, '_> {
         }
         require(save.ino <= view.header.last_ino, CallError::Forgotten)?;
         let (last, read) = (save.last_shown.as_deref(), save.basis.map(|basis| basis.seen));
+        if last.is_some_and(|last| self.resume(save, None, &brought_back(save.ino, last.attrs.clone(), save)))
+        {
+            return Ok(save.ino);
+        }
+        let view = self.tree.view();
         let handles = view.kept_as(save.ino).or(last.map(|last| last.seen)).map(|seen| view.reissued(seen));
         // The process may remember an earlier holder of the name, which has since moved elsewhere.
         let is_this_file = |(basis, branch): &(Seen, Branch)| {

@@ -67,10 +67,6 @@ impl View<'_> {
     /// The file that was shown as `stand_in`, unless it has been saved or locked since. With another owner or other
     /// privileges it counts as another file, since the writer's bytes must not gain those.
     fn still_standing_in(&self, stand_in: &Face) -> Option<Thing> {
-        let powers = |it: &Attrs| {
-            let set_gid = (it.mode & 0o2000 != 0).then_some(it.gid);
-            (it.uid, it.mode & 0o4000, set_gid, it.xattrs.get(&b"security.capability"[..]).cloned())
-        };
         self.thing(stand_in.ino).ok().filter(|file| {
             (&file.leader().body, powers(&file.leader().attrs)) == (&stand_in.body, powers(&stand_in.attrs))
                 && !self.is_locked(file.ino())
@@ -87,7 +83,7 @@ impl Tree<'_> {
             let (unused, used): (Vec<_>, Vec<_>) =
                 suspended.closes.drain(..).partition(|copy| edit.tree.view().is_unused(copy, node));
             used.iter().for_each(|copy| suspended.hold.forget_close(&copy.body));
-            let is_resumed = edit.resume(suspended);
+            let is_resumed = edit.resume_hold(suspended);
             if is_resumed {
                 unused.iter().for_each(|copy| edit.remove_copy(copy.ino));
             }
@@ -147,7 +143,7 @@ impl Edit<'_, '_> {
     }
 
     /// Returns whether the file is held as it was before.
-    fn resume(
+    fn resume_hold(
         &mut self,
         Suspended { node, mut hold, file, copy: made_as, is_new, stand_in, .. }: Suspended,
     ) -> bool {
@@ -214,8 +210,14 @@ impl Edit<'_, '_> {
     }
 }
 
+/// The owner and the privileges that a file's bytes run with.
+pub(super) fn powers(attrs: &Attrs) -> impl PartialEq {
+    let set_gid = (attrs.mode & 0o2000 != 0).then_some(attrs.gid);
+    (attrs.uid, attrs.mode & 0o4000, set_gid, attrs.xattrs.get(&b"security.capability"[..]).cloned())
+}
+
 /// The unfinished file's `own` attributes, with what has changed from `then` to `now`. If both have had their rights changed, the narrower hold.
-fn with_changes_since(then: &Attrs, now: &Attrs, own: &Attrs) -> Attrs {
+pub(super) fn with_changes_since(then: &Attrs, now: &Attrs, own: &Attrs) -> Attrs {
     let mut attrs = own.clone();
     attrs.apply_all(&then.changes_to(now));
     // A new group repeats no bits of the old mode, so it cannot undo what the writer has closed.

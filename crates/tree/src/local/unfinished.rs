@@ -1,4 +1,4 @@
-//! Versions that no program has finished. **None has its file's real name at another site.**
+//! Versions that no program has finished. **None has its file's real name at another site**, once the level [allows](super::resume).
 //!
 //! One whose hold is broken off is *set aside*: as a conflict copy beside the last finished version, or else under the marked name
 //! `NAME (unfinished from SITE DATE TAG)`. One that stays held for long is *shared*: a second file under the marked name has its bytes
@@ -57,7 +57,7 @@ pub(super) fn unfinished_by(face: &Face) -> Option<NodeId> {
     Some(NodeId(u64::from_be_bytes(face.attrs.xattrs.get(UNFINISHED_XATTR)?[..].try_into().ok()?)))
 }
 
-fn mark(attrs: &mut Attrs, node: NodeId) {
+pub(super) fn mark(attrs: &mut Attrs, node: NodeId) {
     attrs.xattrs.insert(UNFINISHED_XATTR.into(), node.0.to_be_bytes().into());
 }
 
@@ -95,6 +95,11 @@ impl Edit<'_, '_> {
     pub fn set_aside(&mut self, slot: SlotRef, hold: &Hold, ending: Ending) -> Option<SetAside> {
         let (Ending::Died(node) | Ending::LeftOpen(node) | Ending::GivenUp(node)) = ending;
         let may_be_open = ending != Ending::GivenUp(node);
+        let is_interrupted = may_be_open && self.tree.view().level() < Level::UNFINISHED_FILES;
+        if is_interrupted && hold.writing.fate == Fate::Unfinished {
+            self.leave_in_place(slot, node);
+            return None;
+        }
         self.slot(slot).hold = Some(hold.clone());
         let whole = self.slot(slot).public().filter(|public| hold.may_fall_back_to(public));
         // Its writer may still run, and open the folder up in the belief that the old bytes are gone.
@@ -106,6 +111,14 @@ impl Edit<'_, '_> {
         let is_taken = whole.is_some() || self.tree.view().is_contested(&file);
         let copy_close = |closed| self.copy_close(&file, closed, whole.as_ref(), (node, is_taken));
         let closes: Vec<_> = hold.overwritten_closes().filter_map(copy_close).collect();
+        if is_interrupted && hold.writing.fate == Fate::SetAside {
+            self.note_interrupted(file.ino, node, whole.as_ref());
+            if whole.is_none() {
+                self.leave_in_place(slot, node);
+                self.give_name_back(slot);
+                return None;
+            }
+        }
         // A silent node's return takes those copies back, along with the name.
         let needs_undoing = !closes.is_empty() && ending == Ending::LeftOpen(node);
         if whole.as_ref().is_some_and(|whole| whole.body == file.body) && !needs_undoing {
@@ -129,7 +142,7 @@ impl Edit<'_, '_> {
             None => false,
         };
         let copy = is_somebodys_work.then(|| self.add(file.place.clone(), unfinished, None));
-        if let Some(copy) = copy {
+        if let Some(copy) = copy.filter(|_| !is_interrupted) {
             self.face(copy).pinned_from = file.pinned_from.clone().filter(|_| stand_in.is_none());
             self.mark_as_copy(copy, node, is_taken);
         }
