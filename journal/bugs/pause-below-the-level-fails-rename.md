@@ -6,3 +6,5 @@ Status: fixed
 **Cause.** A silence gives a new file its marked name at any level, but the node's return undoes that only from level 5 on.
 
 **Test.** `tests/defects/upgrades/pause-below-the-level-fails-rename.sh`.
+
+**Fix.** Below level 5 a silence is handled as in 0ec16ca0: see `tree/src/local/resume.rs`.
