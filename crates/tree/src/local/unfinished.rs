@@ -4,7 +4,7 @@
 //! `NAME (unfinished from SITE DATE TAG)`. One that stays held for long is *shared*: a second file under the marked name has its bytes
 //! until the hold ends. Both carry [`UNFINISHED_XATTR`], whose value is the node that was writing them.
 
-use hawser_model::{Attrs, Body, Lamport, Level, Name, NodeId, Place, Seen};
+use hawser_model::{AttrChange, Attrs, Body, Lamport, Level, Name, NodeId, Place, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::Unseen;
@@ -15,7 +15,9 @@ use crate::shown::face::Face;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, load};
 use crate::view::Thing;
-use crate::{Fate, Ino, LastShown, Manner, Overwrites, Save, UNFINISHED_XATTR, View, is_lock_name};
+use crate::{
+    CallError, Fate, Ino, LastShown, Manner, Overwrites, Save, UNFINISHED_XATTR, View, is_lock_name,
+};
 
 /// Why a version will not be finished.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -302,6 +304,22 @@ impl Edit<'_, '_> {
             }
         }
         self.urgent = true;
+    }
+
+    /// Makes a held file's `changes` to its shared bytes too, unless those have been given other rights than it had `before`.
+    pub fn set_attrs_of_share(
+        &mut self,
+        ino: Ino,
+        before: &Attrs,
+        changes: &[AttrChange],
+    ) -> Result<(), CallError> {
+        let view = self.tree.view();
+        let shared = view.hold_on(ino).and_then(|hold| view.shared_file(&*hold.shared?));
+        if let Some(shared) = shared.filter(|it| it.attrs().same_access(before)) {
+            self.set_attrs(shared.ino(), changes, None)?;
+            self.urgent = true;
+        }
+        Ok(())
     }
 
     /// Call it last. It removes the shared files whose holds have ended, in one entry with what takes their place.
