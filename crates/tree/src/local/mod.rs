@@ -30,6 +30,7 @@ mod repeat;
 mod replace;
 pub(crate) mod rescue;
 pub(crate) mod resolution;
+mod resume;
 mod revisions;
 mod save;
 mod seal;
