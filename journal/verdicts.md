@@ -514,6 +514,7 @@ A tester who wrote none of it tried [these changes](trust.md) together with held
 - **The loan held.** Five passes were killed half-way. No file was lost or doubled, and the node kept no descriptor. While the command was stopped, another user, the node's own user and a second pass were all refused.
   By reading, the loan's invariant is about what the node asks. A node that has been taken over could go up from a lent descriptor, or open it again for writing, where the modes there allow its user that.
 - **A mirror** over an edit that had followed a skipped move kept the edit, whether the source deleted, changed or replaced the file.
+- **The simulator's reference was wrong** where the two met: a void directory got its name back while its removal was held (`void-directory-yields-while-it-leaves.ron`). The program was right.
 - Not tried: several nodes to a site, Samba, systemd itself, and a real boot.
 
 The arguments, against the brief:
