@@ -143,8 +143,10 @@ impl Reference {
                 && since.all(|entry| held.contains(&entry.id) || !removes(entry))
             {
                 directory.dismissed_by = None;
-                let arrival = &mut self.lines[directory.line].arrival;
-                (arrival.order, arrival.lamport.0) = (usize::MAX, u64::MAX);
+                let line = &mut self.lines[directory.line];
+                // To be leaving is no new arrival, so one that has yielded its name does not get that back.
+                line.yielded = (line.yielded == Some(line.arrival.order)).then_some(usize::MAX);
+                (line.arrival.order, line.arrival.lamport.0) = (usize::MAX, u64::MAX);
             }
         }
     }
