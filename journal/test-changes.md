@@ -657,6 +657,7 @@ Each of these demanded that a change shows ahead of bytes which it [now waits fo
 | The reference's `keep_directories` | A directory whose making in a unit is held does not outlast its removal | As strict, by the developer, who did not write it. The tree must still equal the reference, and only an empty directory that its author has removed is left out |
 | The reference's saves on forgotten versions | They descend from the file's first version, as `rules/src/forget.rs` says | As strict, by a tester: it is the stated rule, and the tree must still equal the reference |
 | The reference's `ended` | A held change stops being put off when a line's head is forgotten, or an old version beside a line that is due. It went by the rule's name, to which lasting records gave other meanings | Awaits a verdict |
+| The reference's `twins` | A save on a forgotten version has the rights that all entries give it, also while a move of its twin is held. Seed 1000159 showed that the reference let those wait | Awaits a verdict |
 | The simulator's `Unread` | In the new seeds at level 4 it demands a record, but not one that lasts, since that level has none. Nothing changes at level 5 | Awaits a verdict |
 | The simulator's `names_outlast_adoption` | It has the old check's one excuse, for a third site's doing, and no other. It does not run below level 5 outside adoptions | As strict, by a tester: for adoptions it is the old check again |
 

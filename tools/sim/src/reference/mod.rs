@@ -34,6 +34,8 @@ pub struct Reference {
     put_off: BTreeSet<ObjectId>,
     /// The files of which a deleted line is forgotten, each with how many entries came before that last happened.
     ended: BTreeMap<ObjectId, usize>,
+    /// The rights that each save on a forgotten version has taken from an equal one. Rights never wait, so a held move alters none.
+    twins: BTreeMap<VersionId, Option<Attrs>>,
     /// How many entries have been applied.
     entries: usize,
     /// The rule that decided each operation, in order.
@@ -170,6 +172,7 @@ impl Reference {
             held: held.clone(),
             put_off: BTreeSet::new(),
             ended: whole.map(|it| it.ended.clone()).unwrap_or_default(),
+            twins: whole.map(|it| it.twins.clone()).unwrap_or_default(),
             entries: 0,
             fired: Vec::new(),
         };

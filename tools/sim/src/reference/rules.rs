@@ -122,6 +122,7 @@ impl Reference {
             Action::Write { version, body, mtime } => {
                 let forks = line.head != seen.version;
                 let twin = self.twin(&line.place, seen.object, body, deed).filter(|_| !is_known);
+                let twin = if is_known { twin } else { self.twins.entry(*version).or_insert(twin).clone() };
                 let attrs = twin.unwrap_or(attrs);
                 let index =
                     if forks { self.begin_line(line.object, *version, line.place, deed) } else { index };
