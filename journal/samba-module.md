@@ -20,7 +20,7 @@ Half saves got the real name, whole ones lost it, and share modes did not cross 
   No hook is told why Samba closes a file, so the module goes by the three cases in which it does so unasked: the share's end, the session's end, and an administrator's order.
 - **Share modes** are claims (`Use::Share`), taken before the open and narrowed after it. Two nodes never both change a file, since neither sees the other's staged writes or pending delete. A reader does not wait for a silent node.
 - **Deferring.** The node answers `Later` after 50 ms, and the module has Samba run the request again every 20 ms.
-- **The rest of a broken save.** A new open cannot say that it is one. The site has a note of each save but an append, which costs a round at its first write and one at its close.
+- **The rest of a broken save.** A new open cannot say that it is one. The site has a note of each save, which costs a round at its first write and one at its flush or close.
   Noting only overwrites spared new files those rounds, but the rest of a new or lengthened file then came after a hole. The note could travel with the create and the save instead.
   With the half all there, the save is resumed, which is what one server on ext4 would give. Otherwise the write is refused. Below level 5 the notes are in the node's memory.
   A short write at offset 0 after an emptying is the same on the wire whether it resumes or patches. Two stories demanded one answer each, and only a refusal is never wrong.
@@ -55,6 +55,20 @@ Half saves got the real name, whole ones lost it, and share modes did not cross 
 | Half a rewrite kept the name while a colleague had the file open | `half-a-save-takes-the-name-beside-idle-writer` |
 | Streams kept no other node out | `share-modes-differ-between-nodes` |
 | A name of 255 bytes could not be made | `samba-cannot-make-longest-name` |
+
+A tester then found these in the module's first version. All but the last two were worse than without it.
+
+| Bug | Mend | Story |
+|---|---|---|
+| An open for as much as is allowed was refused after it had emptied the file | One that overwrites claims everything first. The module's own close is a drop | `refused-open-empties-file` |
+| A delete that waited for a reader took another node's later save | The module tells of it, and it is claimed until the node's last handle goes | `pending-delete-takes-another-nodes-save` |
+| `smbd` crashed if its client left during a deferred open | A link that has hung up is not asked for its user | `smbd-crashes-when-waiting-client-leaves` |
+| A read of the client's own half counted as one of the old version | It counts only if no save of that client's is under way | `rest-mixes-after-client-has-read-its-half` |
+| A note stayed under a file's first name | It follows its client's rename | `rest-mixes-after-rename-of-open-file` |
+| A flush neither doubted a new length nor ended the note | It does both, as a close does | `flush-gives-old-version-the-new-length`, `flushed-log-refuses-lines-after-nodes-death` |
+| A new file's header counted as a new beginning | It is refused | `header-of-broken-new-file-stands-alone` |
+| A repeated write at the old version's end counted as an append | It is refused | `repeated-write-lands-at-old-versions-end` |
+| The rest or the header of a lost append was accepted | Appends have notes, and only a write at the end may follow a lost one | `rest-of-lost-append-follows-a-hole` |
 
 `samba-old-connection-undoes-later-save` holds too, but may have held before: nothing here aims at it.
 

@@ -38,6 +38,8 @@ enum verb { HELLO = 1, OPEN, OPENED, CLOSED, DROPPED, GONE, MEANS, SPELL, ACTS, 
 enum answer { YES, NO, LATER, UNKNOWN, HAS_NEWS, NO_NODE };
 // Flags of OPEN.
 enum { OVERWRITES = 1, MAY_CREATE = 2, MUST_CREATE = 4 };
+// The flag of CLOSED and DROPPED.
+enum { DELETES = 1 };
 
 struct request {
     uint8_t verb, flags;
@@ -130,13 +132,14 @@ static bool receive_all(int socket, void *bytes, size_t size)
 // `said`, if it is given, gets the text that comes with the answer, and a zero. `errno` stays as it is.
 static enum answer ask_for(struct link *link, struct request it, const char *text, void *said, size_t room)
 {
+    // First, since a link that is being freed has no user any more.
+    if (link->socket < 0 || (it.handle && it.handle < link->first_handle)) return NO_NODE;
     size_t text_bytes = text ? strnlen(text, MAX_TEXT_BYTES) : 0;
     struct { struct request head; char text[MAX_TEXT_BYTES]; } message = {.head = {
         it.verb, it.flags, htole16(text_bytes), htole32(user_of(link)), htole64(it.handle), htole64(it.file),
         htole32(it.access), htole32(it.share)}};
     struct reply reply = {0};
     int saved_errno = errno;
-    if (link->socket < 0 || (it.handle && it.handle < link->first_handle)) return NO_NODE;
     if (text) memcpy(message.text, text, text_bytes);
     bool is_answered = send_all(link->socket, &message, sizeof message.head + text_bytes);
     while (is_answered && (is_answered = receive_all(link->socket, &reply, sizeof reply)) && le16toh(reply.answer) == HAS_NEWS)
@@ -375,6 +378,9 @@ static NTSTATUS hawser_create(vfs_handle_struct *vfs, struct smb_request *reques
     it.verb = OPENED, it.flags = 0, it.access = fsp->access_mask;
     it.file = (fsp->base_fsp ? fsp->base_fsp : fsp)->fsp_name->st.st_ex_ino;
     if ((answer = ask(link, it, NULL)) == YES) return status;
+    // The client has never had this handle, so its end neither finishes nor deletes anything.
+    tell(link, DROPPED, it.handle);
+    fsp->fsp_flags.initial_delete_on_close = false;
     close_file_free(request, result, ERROR_CLOSE);
     return status_of(answer);
 }
@@ -393,7 +399,9 @@ static bool is_close_asked(const files_struct *fsp)
 static int hawser_sharemode(vfs_handle_struct *vfs, files_struct *fsp, uint32_t share, uint32_t access)
 {
     struct held *held = VFS_FETCH_FSP_EXTENSION(vfs, fsp);
-    if (held && !share && !access) tell(held->link, is_close_asked(fsp) ? CLOSED : DROPPED, held->handle);
+    if (!held || share || access) return 0;
+    uint8_t flags = fsp->fsp_flags.delete_on_close || fsp->fsp_flags.initial_delete_on_close ? DELETES : 0;
+    ask(held->link, (struct request){.verb = is_close_asked(fsp) ? CLOSED : DROPPED, .flags = flags, .handle = held->handle}, NULL);
     return 0;
 }
 

@@ -2,7 +2,7 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (15)
+## Tried, and still open (13)
 
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [first-save-through-duplicate-loses-its-name](first-save-through-duplicate-loses-its-name.md): After a crash, a program's first save through a duplicate is a copy, and the older version has the name
@@ -16,14 +16,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [programs-directory-lock-holds-on-one-node](programs-directory-lock-holds-on-one-node.md): Two nodes can hold the lock on a directory that no shell has opened
 - [samba-never-answers-refused-flush](samba-never-answers-refused-flush.md): Samba never answers a flush that has failed
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
-- [syncfs-saves-nothing](syncfs-saves-nothing.md): `sync` and `syncfs` succeed, and save nothing
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
-- [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 
-## Open, and not reached (21)
+## Open, and not reached (22)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
+- [dropped-overwrite-loses-streams](dropped-overwrite-loses-streams.md): An overwrite that is undone has still removed the streams
 - [equal-shapefiles-conflict](equal-shapefiles-conflict.md): Two sites that copy in the same shapefile get a conflict copy of each part
 - [far-chmod-refuses-owners-nfs-save](far-chmod-refuses-owners-nfs-save.md): Another site's chmod refuses the owner's save through NFS
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
@@ -44,7 +43,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (897)
+## Fixed (902)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -657,6 +656,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-goes-ahead-under-writing-workstation](restore-goes-ahead-under-writing-workstation.md): A restore succeeded under a workstation that was writing the file
 - [restore-into-another-users-place](restore-into-another-users-place.md): `restore` put private files into another user's directory of the same name
 - [restore-leaves-attributes-copy](restore-leaves-attributes-copy.md): `restore --at` leaves a later conflict copy of an attribute
+- [restore-leaves-copy-of-edit-after-skipped-move](restore-leaves-copy-of-edit-after-skipped-move.md): `restore --at` left a conflict copy of an edit that had followed a move
 - [restore-leaves-out-file-just-moved-in](restore-leaves-out-file-just-moved-in.md): `restore` of a folder leaves out, in silence, a file that was moved in just before its delete
 - [restore-leaves-out-live-database-log](restore-leaves-out-live-database-log.md): A restore left out a log that its database needed
 - [restore-leaves-out-log-copied-a-second-earlier](restore-leaves-out-log-copied-a-second-earlier.md): A restore leaves out a log that was copied in some time before its database
@@ -802,6 +802,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [settling-by-path-discards-unlisted-save](settling-by-path-discards-unlisted-save.md): Settling a conflict discarded a save that had never been shown
 - [shared-lock-waiters-stall-site](shared-lock-waiters-stall-site.md): A thousand waiters for a shared lock stall every save at the site
 - [shared-stall-changes-leader](shared-stall-changes-leader.md): A stall of the storage that all nodes share could change the leader
+- [shield-that-is-taken-back-stops-links](shield-that-is-taken-back-stops-links.md): A shield that was taken back kept sites talking for ever
 - [shortened-object-makes-node-disown-its-bucket](shortened-object-makes-node-disown-its-bucket.md): An object that was cut short stopped a node from freeing room in its bucket
 - [shrinking-save-reads-as-zeros](shrinking-save-reads-as-zeros.md): A read during a shorter save gave zeros
 - [shutdown-beside-full-node-drops-open-files](shutdown-beside-full-node-drops-open-files.md): Shutting a site down beside a full node lost the writes to open files
@@ -881,6 +882,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sweep-destroys-what-is-under-an-unreadable-list](sweep-destroys-what-is-under-an-unreadable-list.md): A sweep deleted the chunks under a list that it could not read
 - [synced-commits-stay-home-after-journal-is-turned-off](synced-commits-stay-home-after-journal-is-turned-off.md): Commits stayed at their site once the journal was turned off
 - [synced-record-is-taken-back](synced-record-is-taken-back.md): A record that had been synced was only in a copy after an idle writer's node died
+- [syncfs-saves-nothing](syncfs-saves-nothing.md): `sync` and `syncfs` succeed, and save nothing
 - [takeover-drops-commits-within-reach](takeover-drops-commits-within-reach.md): A new primary began to commit before it had adopted a linked site's longer log
 - [temporary-files-make-restore-revive-old-deletes](temporary-files-make-restore-revive-old-deletes.md): `restore` of a folder in which temporary files came and went also brings back what was deleted long before
 - [third-node-gives-up-its-turn](third-node-gives-up-its-turn.md): A program gave up on a database although the nodes were taking turns
@@ -924,6 +926,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [verify-passes-deleted-packs](verify-passes-deleted-packs.md): `verify` passes packs that have been deleted under a running node
 - [verify-passes-node-that-cannot-start](verify-passes-node-that-cannot-start.md): `verify` passes a damaged `identity`, without which the node cannot start
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
+- [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 - [void-save-takes-the-name](void-save-takes-the-name.md): A thief's database took the name of the firm's own
 - [wait-after-restore-in-place-returns-early](wait-after-restore-in-place-returns-early.md): After a restore in place, `hawser wait` returns while a committed file has no bytes
 - [wait-at-heir-skips-history-behind-paused-link](wait-at-heir-skips-history-behind-paused-link.md): After a handover, `wait` leaves out the history behind a paused link
@@ -931,6 +934,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [wait-at-primarys-twin-strands-save](wait-at-primarys-twin-strands-save.md): `hawser wait` at one of two copies of the primary returns while a save is only there
 - [wait-for-office-waits-for-absent-vessel](wait-for-office-waits-for-absent-vessel.md): A wait for an office waited for a vessel at sea
 - [wait-passes-over-files-under-mount](wait-passes-over-files-under-mount.md): `wait` succeeds while the mount hides saved files
+- [wait-passes-over-missing-versions](wait-passes-over-missing-versions.md): `wait` succeeded although a version was missing, and `import` was silent on links and flags
 - [wait-passes-over-unreadable-file](wait-passes-over-unreadable-file.md): `wait` succeeds while a file is known to be unreadable
 - [wait-requests-stall-node](wait-requests-stall-node.md): One user's `wait` requests stalled a node
 - [wait-skips-files-of-retired-site](wait-skips-files-of-retired-site.md): `hawser wait` did not wait for the files of a retired site

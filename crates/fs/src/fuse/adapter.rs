@@ -353,7 +353,7 @@ impl fuser::Filesystem for Adapter {
         }
         let (fs, user) = (self.fs.clone(), caller(req).uid);
         fs.note_no_write_under_way(ino(id));
-        let work = async move { fs.sync_as(user, HandleId(fh.0)).await };
+        let work = async move { fs.sync_descriptor(user, HandleId(fh.0)).await };
         self.run(req, Change, work, reply, done)
     }
 

@@ -181,7 +181,9 @@ impl Adapter {
         let outcomes = [(moved, Outcome::MovedTo(to.0)), (displaced, outcome)];
         let work = async move {
             let _leaving = leaving;
-            fs.rename_checked(caller, (ino(from.0), &from.1), (ino(to.0), &to.1), mode, Some(found)).await
+            fs.rename_checked(caller, (ino(from.0), &from.1), (ino(to.0), &to.1), mode, Some(found)).await?;
+            fs.move_notes(caller).await;
+            Ok(())
         };
         self.change_names(req, work, target, outcomes, reply)
     }

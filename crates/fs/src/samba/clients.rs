@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use hawser_tree::{At, Ino};
 use parking_lot::{Mutex, RwLock};
 
-use super::opens::ClientOpen;
+use super::opens::{ClientOpen, OpenCounts};
 use crate::callers::process::Process;
 use crate::locks::lost::Program;
 use crate::recent::Recent;
@@ -85,6 +85,7 @@ pub(crate) struct Clients {
     greeted: RwLock<HashMap<u32, (Arc<Client>, usize)>>,
     /// When [`MODULE_IS_MISSING`] was last logged, unless the module has greeted since.
     complained_at: Mutex<Option<Instant>>,
+    pub(super) open_counts: OpenCounts,
 }
 
 impl Clients {

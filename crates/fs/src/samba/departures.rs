@@ -8,7 +8,7 @@ use super::opens::ClientOpen;
 use crate::{FileSystem, HandleId, Result};
 
 /// How a handle has ended.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Word {
     Closed,
     Dropped,
@@ -45,9 +45,22 @@ impl FileSystem {
         if samba.word.get() != Some(&Word::Closed) || thread != samba.open.by.id {
             return Ok(());
         }
-        self.refuse_if_in_doubt(&handle, samba).await;
-        self.close_by(Some(thread), id, owner).await?;
+        let doubt = self.refuse_if_in_doubt(&handle, samba).await;
+        self.close_by(Some(thread), id, owner).await.and(doubt)?;
         self.note_finished(samba).await;
+        Ok(())
+    }
+
+    /// The kernel says that `user` syncs a descriptor. See [`Self::sync_as`].
+    pub(crate) async fn sync_descriptor(&self, user: u32, id: HandleId) -> Result<()> {
+        let handle = self.0.handles.get(id)?;
+        let Some(samba) = &handle.samba else { return self.sync_as(user, id).await };
+        let _alone = samba.editing.write().await;
+        self.refuse_if_in_doubt(&handle, samba).await?;
+        self.sync_as(user, id).await?;
+        if handle.file.state.lock().await.progress.unfinished().next().is_none() {
+            self.note_finished(samba).await;
+        }
         Ok(())
     }
 

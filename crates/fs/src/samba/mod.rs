@@ -37,6 +37,7 @@ impl FileSystem {
         edit: Edit,
         drop_set_id: bool,
     ) -> Result<()> {
+        let _editing = samba.editing.read().await;
         self.prepare_attempt(handle, samba, &edit, drop_set_id).await?;
         self.check_offsets(handle, samba, &edit).await?;
         let appended = if let Edit::Append(data) = &edit { data.len() as u64 } else { 0 };

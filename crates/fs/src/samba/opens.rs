@@ -1,12 +1,14 @@
 //! A client's handle, and the descriptors that Samba has on the mount for it. One for a stream, or only for deleting, has none.
 //!
 //! Invariant: its [share mode](super::share_modes) is claimed before Samba can change the file, and until it has closed that.
+//! A delete that waits for the file's last handle is claimed for as long.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use hawser_tree::Ino;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, RwLock};
 
 use super::appends::Appended;
 use super::departures::Word;
@@ -24,6 +26,29 @@ pub(crate) struct ClientOpen {
     wish: Wish,
     claim: Mutex<Option<(Ino, ShareMode, Claim)>>,
     pub(super) descriptors: Mutex<Vec<HandleId>>,
+    presence: Mutex<Option<Presence>>,
+}
+
+/// For each file that this node's clients have open: how often, and the claim of a delete that waits for them.
+pub(crate) type OpenCounts = Arc<Mutex<HashMap<Ino, (usize, Option<Claim>)>>>;
+
+/// One handle's part in the [`OpenCounts`] of a file.
+struct Presence(OpenCounts, Ino);
+
+impl Presence {
+    fn new(counts: &OpenCounts, file: Ino) -> Self {
+        counts.lock().entry(file).or_default().0 += 1;
+        Self(counts.clone(), file)
+    }
+}
+
+impl Drop for Presence {
+    fn drop(&mut self) {
+        let mut counts = self.0.lock();
+        if let Some((count, claim)) = counts.remove(&self.1).filter(|(count, _)| *count > 1) {
+            counts.insert(self.1, (count - 1, claim));
+        }
+    }
 }
 
 /// What the node keeps for one of Samba's descriptors, beside what it keeps for any program's.
@@ -32,11 +57,14 @@ pub(crate) struct Descriptor {
     pub(super) word: OnceCell<Word>,
     pub(super) attempt: Mutex<Attempt>,
     pub(super) appended: Mutex<Appended>,
+    /// Shared by its edits, so that a flush does not end the note of one that it has missed.
+    pub(super) editing: RwLock<()>,
 }
 
 impl ClientOpen {
     pub(super) fn new(by: Program, machine: Machine, wish: Wish) -> Arc<Self> {
-        Arc::new(Self { by, machine, wish, claim: Mutex::default(), descriptors: Mutex::default() })
+        let (claim, descriptors, presence) = Default::default();
+        Arc::new(Self { by, machine, wish, claim, descriptors, presence })
     }
 
     /// Such an open goes on with no earlier save.
@@ -46,6 +74,7 @@ impl ClientOpen {
 
     pub(super) fn give_up_claim(&self) {
         self.claim.lock().take();
+        self.presence.lock().take();
     }
 
     fn claimed(&self, file: Ino) -> Option<ShareMode> {
@@ -65,6 +94,7 @@ impl FileSystem {
     pub(super) async fn confirm_open(&self, open: &ClientOpen, file: Ino, access: u32) -> Result<()> {
         let mode = self.mode_of(&Wish { access, ..open.wish.clone() }, file);
         self.claim_mode(open, file, mode.when_open()).await?;
+        *open.presence.lock() = Some(Presence::new(&self.0.samba_clients.open_counts, file));
         // Each write to a stream is a save. So a file that Samba has made for it must be finished by then.
         if open.wish.stream_name().is_some() {
             let descriptors = open.descriptors.lock().clone();
@@ -75,6 +105,14 @@ impl FileSystem {
             }
         }
         Ok(())
+    }
+
+    /// Samba will delete the file of `open` at its last close. Until then no other node's client may save what would go with it.
+    pub(super) fn claim_pending_delete(&self, open: &ClientOpen) {
+        if let (Some(Presence(counts, file)), None) = (&*open.presence.lock(), open.wish.stream_name()) {
+            let claim = self.0.claims.record(*file, Use::Share(ShareMode::REMOVAL), open.by);
+            counts.lock().entry(*file).and_modify(|(_, pending)| *pending = Some(claim));
+        }
     }
 
     fn mode_of(&self, wish: &Wish, file: Ino) -> ShareMode {
@@ -125,6 +163,7 @@ impl FileSystem {
             word: OnceCell::new(),
             attempt: Mutex::default(),
             appended: Mutex::default(),
+            editing: RwLock::default(),
         })
     }
 }

@@ -3,7 +3,7 @@
 //! Invariant: the rest is never written into the old version. It goes into the client's own half if that is all there, and the old version
 //! stays as a conflict copy. Otherwise it is refused, until the client reads the file, empties it or writes all of it.
 //!
-//! The client may come to another node, and this one may have died. So the site has a note of each save, from its first write to its close.
+//! The client may come to another node, and this one may have died. So the site has a note of each save, from its first write to its flush or close.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
@@ -20,7 +20,7 @@ use super::wire::Machine;
 use crate::error::{Cause, broken};
 use crate::file_system::now;
 use crate::open::handles::Handle;
-use crate::{Edit, FileSystem, HandleId, Result};
+use crate::{Caller, Edit, FileSystem, HandleId, Result};
 
 const COPIED_AT_ONCE: u64 = 1 << 20;
 /// No program goes on with a save after so long.
@@ -35,10 +35,10 @@ enum Depth {
 }
 
 impl Depth {
-    /// `None` if `edit` is whole by itself, or changes nothing in a file of `size` bytes.
+    /// `None` if `edit` changes nothing in a file of `size` bytes.
     fn of(edit: &Edit, size: u64) -> Option<Self> {
         match *edit {
-            Edit::Append(_) => None,
+            Edit::Append(_) => Some(Self::Lengthened),
             Edit::Truncate(0) => (size > 0).then_some(Self::Emptied),
             _ if edit.overwrites(size) => Some(Self::Overwritten),
             _ => (edit.reach(size) > size).then_some(Self::Lengthened),
@@ -80,14 +80,25 @@ impl Note {
         match *edit {
             Edit::Truncate(0) => Bearing::None,
             Edit::Truncate(to) | Edit::Grow(to) if to >= size => Bearing::Open,
-            // All that it may have lost lay beyond the end.
-            _ if half.is_none() && self.depth == Depth::Lengthened && offset <= size => Bearing::None,
+            // All that it may have lost lay beyond the end. A write before that may be the header which counts it.
+            _ if half.is_none() && self.depth == Depth::Lengthened && offset == size => Bearing::None,
             Edit::Truncate(_) => Bearing::Doubtful,
+            // Any write covers an empty file, also the header of a new one.
+            _ if size == 0 && offset == 0 && half.is_some_and(|half| half.size > edit.reach(0)) => {
+                Bearing::Doubtful
+            }
             _ if offset == 0 && edit.reach(size) >= size => Bearing::None,
             // Whether it begins again or ends with its header, it may do so on its own half.
             _ if offset == 0 => half
                 .filter(|half| half.size == size && self.depth < Depth::Emptied)
                 .map_or(Bearing::Doubtful, Bearing::Resumes),
+            // It may add to the old version, or repeat a write that had no answer.
+            _ if offset == size
+                && self.depth > Depth::Lengthened
+                && half.is_some_and(|half| half.size > size) =>
+            {
+                Bearing::Doubtful
+            }
             _ if offset == size && half.is_some_and(|half| half.size != size) => Bearing::None,
             _ => half.filter(|half| offset <= half.size).map_or(Bearing::Doubtful, Bearing::Resumes),
         }
@@ -102,6 +113,12 @@ pub(super) struct Attempt {
     /// The file's size before an edit whose bearing is [open](Bearing::Open).
     size_before: Option<u64>,
     note: Option<(Vec<u8>, Note)>,
+}
+
+impl Attempt {
+    fn clear(&mut self) {
+        (self.is_clear, self.size_before) = (true, None);
+    }
 }
 
 #[derive(Default)]
@@ -145,15 +162,19 @@ impl FileSystem {
             }
             Bearing::None => self.note_save(handle, samba, Depth::of(edit, size)).await,
         }
-        self.clear(samba, keys).await;
+        self.forget_notes(keys).await;
+        samba.attempt.lock().clear();
         Ok(())
     }
 
     /// Call it before a read. From now on the client goes by what the file has.
     pub(crate) async fn forget_broken_saves(&self, handle: &Handle) {
-        if let Some(samba) = &handle.samba {
-            let keys = self.broken_saves(handle, samba).await.into_iter().map(|(key, _)| key).collect();
-            self.clear(samba, keys).await;
+        let Some(samba) = handle.samba.as_ref().filter(|it| !it.attempt.lock().is_clear) else { return };
+        let keys = self.broken_saves(handle, samba).await.into_iter().map(|(key, _)| key).collect();
+        self.forget_notes(keys).await;
+        // Otherwise it reads a save of its own that may yet be broken off.
+        if self.notes_for(handle, samba).is_empty() {
+            samba.attempt.lock().clear();
         }
     }
 
@@ -162,12 +183,37 @@ impl FileSystem {
         handle.samba.as_ref().is_some_and(|samba| !self.notes_for(handle, samba).is_empty())
     }
 
-    /// Call it before a close. A new length alone may have been the last step of the broken save.
-    pub(super) async fn refuse_if_in_doubt(&self, handle: &Handle, samba: &Descriptor) {
-        let Some(size) = samba.attempt.lock().size_before else { return };
+    /// Call it before a flush or close. A new length alone may have been the last step of the broken save.
+    pub(super) async fn refuse_if_in_doubt(&self, handle: &Handle, samba: &Descriptor) -> Result<()> {
+        let Some(size) = samba.attempt.lock().size_before else { return Ok(()) };
         if handle.file.state.lock().await.size() != size {
-            self.refuse_rest(handle).await;
+            return Err(self.refuse_rest(handle).await);
         }
+        Ok(())
+    }
+
+    /// Call it after `caller` has renamed something. The rest of its save would come under the new name.
+    pub(crate) async fn move_notes(&self, caller: Caller) {
+        let Ok(Some((_, file))) = self.meant_by_samba(caller) else { return };
+        for handle in self.0.handles.those(|it| it.file.ino == file) {
+            if let Some(samba) = handle.samba.as_ref().filter(|it| it.open.by.id == caller.thread) {
+                self.move_note(&handle, samba).await;
+            }
+        }
+    }
+
+    /// Puts a descriptor's note under the name that its file has now.
+    async fn move_note(&self, handle: &Handle, samba: &Descriptor) {
+        let Some(prefix) = self.key_prefix(handle, samba) else { return };
+        let (old, new, note) = match &mut samba.attempt.lock().note {
+            Some((key, note)) if !key.starts_with(prefix.as_ref()) => {
+                let new = prefix.number(rand::random()).as_ref().to_vec();
+                (std::mem::replace(key, new.clone()), new, *note)
+            }
+            _ => return,
+        };
+        self.set_note(new, Some(note)).await;
+        self.set_note(old, None).await;
     }
 
     pub(super) async fn note_finished(&self, samba: &Descriptor) {
@@ -262,12 +308,10 @@ impl FileSystem {
         self.notes_for(handle, samba).into_iter().filter(|note| !is_under_way(note)).collect()
     }
 
-    async fn clear(&self, samba: &Descriptor, broken_saves: Vec<Vec<u8>>) {
-        for key in broken_saves {
+    async fn forget_notes(&self, keys: Vec<Vec<u8>>) {
+        for key in keys {
             self.set_note(key, None).await;
         }
-        let mut attempt = samba.attempt.lock();
-        (attempt.is_clear, attempt.size_before) = (true, None);
     }
 
     /// It costs a round of the site's log only when the save goes deeper than its note says.

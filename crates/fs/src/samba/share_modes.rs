@@ -12,8 +12,10 @@ const READ: u8 = 1;
 const WRITE: u8 = 2;
 const DELETE: u8 = 4;
 const ALL: u8 = READ | WRITE | DELETE;
+const MAXIMUM_ALLOWED: u32 = 0x0200_0000;
 
-/// The bits of SMB's access mask that need each of those, the generic rights included. `MAXIMUM_ALLOWED` counts as reading until Samba knows more.
+/// The bits of SMB's access mask that need each of those, the generic rights included. `MAXIMUM_ALLOWED` counts as reading until Samba knows more,
+/// but as everything in an open that overwrites: by then it would be too late to refuse that.
 const NEEDS: [(u32, u8); 3] = [(0xb200_0021, READ), (0x5000_0006, WRITE), (0x1001_0000, DELETE)];
 
 /// What an open may do to a file or one of its streams, and what it lets others do.
@@ -37,7 +39,8 @@ impl ShareMode {
 
     pub(super) fn of(wish: &Wish, is_on_directory: bool) -> Self {
         let needed = NEEDS.iter().filter(|(bits, _)| wish.access & bits != 0).map(|(_, need)| need);
-        let does = needed.fold(if wish.overwrites { WRITE } else { 0 }, |all, need| all | need);
+        let to_overwrite = if wish.access & MAXIMUM_ALLOWED != 0 { ALL } else { WRITE };
+        let does = needed.fold(if wish.overwrites { to_overwrite } else { 0 }, |all, need| all | need);
         let name = wish.stream_name();
         let stream =
             name.map(|name| crc32fast::hash(String::from_utf8_lossy(name).to_uppercase().as_bytes()));

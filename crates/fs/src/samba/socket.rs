@@ -161,8 +161,13 @@ impl Connection {
                     .await
                     .map_or(Answer::No, |()| Answer::Yes));
             }
-            Request::Closed(handle) => self.fs.end_open(&*known(handle)?, Word::Closed).await,
-            Request::Dropped(handle) => self.fs.end_open(&*known(handle)?, Word::Dropped).await,
+            Request::Ended { handle, word, deletes } => {
+                let open = known(handle)?;
+                if deletes {
+                    self.fs.claim_pending_delete(&open);
+                }
+                self.fs.end_open(&open, word).await;
+            }
             Request::Gone(handle) if self.deferred.remove(&handle).is_some() => {}
             Request::Gone(handle) => {
                 self.let_go(&known(handle)?).await;

@@ -21,6 +21,7 @@ use hawser_tree::Ino;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use super::departures::Word;
 use super::news::News;
 use crate::fuse::node_ids::ino;
 
@@ -33,6 +34,8 @@ const MAX_TEXT_BYTES: usize = 1024;
 const OVERWRITES: u8 = 1;
 const MAY_CREATE: u8 = 2;
 const MUST_CREATE: u8 = 4;
+/// The flag of a handle's end.
+const DELETES: u8 = 1;
 
 /// A client's computer. Windows keeps its id across connections, also if its address changes, but not across a reboot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,10 +78,8 @@ pub(super) enum Request {
     Open { handle: u64, file: Option<Ino>, wish: Wish },
     /// That has worked, for this file and with this access. If it is refused, Samba closes it again.
     Opened { handle: u64, file: Ino, access: u32 },
-    /// The client has closed the handle, and Samba is about to.
-    Closed(u64),
-    /// Samba is about to close the handle unasked.
-    Dropped(u64),
+    /// Samba is about to close the handle, because the client has, or unasked. If it `deletes`, the file goes with its last handle.
+    Ended { handle: u64, word: Word, deletes: bool },
     /// It has done so, or the open has failed.
     Gone(u64),
     /// Samba is about to rename or delete this file, by a path that may lead to another by now.
@@ -154,8 +155,10 @@ impl Request {
                 }
             }
             (3, Some(file)) if is_bare => Self::Opened { handle, file, access },
-            (4, _) if is_bare => Self::Closed(handle),
-            (5, _) if is_bare => Self::Dropped(handle),
+            (4 | 5, _) if flags & !DELETES == 0 && text.is_empty() => {
+                let word = if verb == 4 { Word::Closed } else { Word::Dropped };
+                Self::Ended { handle, word, deletes: flags == DELETES }
+            }
             (6, _) if is_bare => Self::Gone(handle),
             (7, _) if is_bare => Self::Means(file),
             (8, Some(dir)) if flags == 0 => Self::Spell(dir, text),
