@@ -61,11 +61,12 @@ A tester then found these in the module's first version. All but the last two we
 | Bug | Mend | Story |
 |---|---|---|
 | An open for as much as is allowed was refused after it had emptied the file | One that overwrites claims everything first. The module's own close is a drop | `refused-open-empties-file` |
+| A rename through a handle took another file that had come to its path | Samba passes no handle with a rename, so the module goes by its copy of the `stat` | `rename-through-handle-takes-newcomer` |
 | A delete that waited for a reader took another node's later save | The module tells of it, and it is claimed until the node's last handle goes | `pending-delete-takes-another-nodes-save` |
 | `smbd` crashed if its client left during a deferred open | A link that has hung up is not asked for its user | `smbd-crashes-when-waiting-client-leaves` |
 | A read of the client's own half counted as one of the old version | It counts only if no save of that client's is under way | `rest-mixes-after-client-has-read-its-half` |
 | A note stayed under a file's first name | It follows its client's rename | `rest-mixes-after-rename-of-open-file` |
-| A flush neither doubted a new length nor ended the note | It does both, as a close does | `flush-gives-old-version-the-new-length`, `flushed-log-refuses-lines-after-nodes-death` |
+| A flush neither doubted a new length nor ended the note | It does both, as a close does. An unlock doubts too | `flush-gives-old-version-the-new-length`, `flushed-log-refuses-lines-after-nodes-death` |
 | A new file's header counted as a new beginning | It is refused | `header-of-broken-new-file-stands-alone` |
 | A repeated write at the old version's end counted as an append | It is refused | `repeated-write-lands-at-old-versions-end` |
 | The rest or the header of a lost append was accepted | Appends have notes, and only a write at the end may follow a lost one | `rest-of-lost-append-follows-a-hole` |

@@ -408,7 +408,8 @@ static int hawser_sharemode(vfs_handle_struct *vfs, files_struct *fsp, uint32_t 
 // Samba passes the path that it remembers, but with it the handle that the client has asked through.
 static bool says_what_is_meant(vfs_handle_struct *vfs, const struct smb_filename *name)
 {
-    struct request it = {.verb = MEANS, .file = name->fsp ? name->fsp->file_id.inode : 0};
+    // A name that is to be renamed may have only a copy of the handle's `stat`.
+    struct request it = {.verb = MEANS, .file = name->fsp ? name->fsp->file_id.inode : VALID_STAT(name->st) ? name->st.st_ex_ino : 0};
     if (ask(link_of(vfs), it, NULL) == YES) return true;
     errno = EIO;
     return false;

@@ -13,6 +13,10 @@ windows_client
 must client_does "gone = Client('10.42.1.1'); gone.write(gone.open('hull', WRITE, disposition=2), b'....NEW-'); gone.link.close()"
 must within 30 sh -c "grep NEW- '$M/hull'?*"
 must client_does "cad = Client('10.42.1.1'); file = cad.open('hull', READ | WRITE, disposition=3)
-is_refused = fails(IO_ERROR, lambda: cad.write(file, b'HEAD')); cad.close(file)"
-client_does "assert is_refused" >/dev/null || [ "$(cat "$M/hull")" = HEADNEW- ] || shows "the file has $(cat "$M/hull")"
+is_refused = fails(IO_ERROR, lambda: cad.write(file, b'HEAD')); is_refused |= fails(IO_ERROR, lambda: cad.close(file))"
+if client_does "assert is_refused" >/dev/null; then
+    [ ! -s "$M/hull" ] || shows "the refused header has the name"
+else
+    [ "$(cat "$M/hull")" = HEADNEW- ] || shows "the file has $(cat "$M/hull")"
+fi
 holds

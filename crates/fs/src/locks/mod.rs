@@ -178,6 +178,10 @@ impl FileSystem {
         if !site.has_room_for(&lock, true).await {
             return Err(Errno::NOLCK);
         }
+        if let Some(samba) = &handle.samba {
+            // That fails the save, and the lock goes all the same.
+            let _ = self.refuse_if_in_doubt(&handle, samba).await;
+        }
         self.save_and_unlock(&handle, lock.family, lock.owner, lock.range).await?;
         // Windows programs lock and unlock ranges in the middle of a save.
         if handle.of_samba().is_none() {

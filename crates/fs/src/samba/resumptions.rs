@@ -183,13 +183,20 @@ impl FileSystem {
         handle.samba.as_ref().is_some_and(|samba| !self.notes_for(handle, samba).is_empty())
     }
 
-    /// Call it before a flush or close. A new length alone may have been the last step of the broken save.
-    pub(super) async fn refuse_if_in_doubt(&self, handle: &Handle, samba: &Descriptor) -> Result<()> {
+    /// Call it before a flush, unlock or close. A new length alone may have been the last step of the broken save.
+    pub(crate) async fn refuse_if_in_doubt(&self, handle: &Handle, samba: &Descriptor) -> Result<()> {
         let Some(size) = samba.attempt.lock().size_before else { return Ok(()) };
-        if handle.file.state.lock().await.size() != size {
-            return Err(self.refuse_rest(handle).await);
+        let state = handle.file.state.lock().await;
+        if state.size() == size {
+            return Ok(());
         }
-        Ok(())
+        let is_saved = !handle.has_staged(&state);
+        drop(state);
+        // A lock, or the passing of time, may have seen to that.
+        if is_saved {
+            self.abandon(handle).await;
+        }
+        Err(self.refuse_rest(handle).await)
     }
 
     /// Call it after `caller` has renamed something. The rest of its save would come under the new name.
