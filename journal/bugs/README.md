@@ -18,10 +18,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 
-## Open, and not reached (28)
+## Open, and not reached (29)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
+- [dropped-overwrite-loses-streams](dropped-overwrite-loses-streams.md): An overwrite that is undone has still removed the streams
 - [equal-shapefiles-conflict](equal-shapefiles-conflict.md): Two sites that copy in the same shapefile get a conflict copy of each part
 - [far-chmod-refuses-owners-nfs-save](far-chmod-refuses-owners-nfs-save.md): Another site's chmod refuses the owner's save through NFS
 - [first-node-hangs-before-it-mounts](first-node-hangs-before-it-mounts.md): A new site's first node hung before it had mounted
