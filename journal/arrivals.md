@@ -79,6 +79,7 @@ a command climbs from each folder once, and companions take five reads.
 - Pinning was not enough for a busy unit. Fresh saves are fetched newest first, and the pinned version never had its turn. Only a real fleet showed that.
 - `status.txt` named a deleted private file that the listing hid.
 - What an entry waits for was looked up once for each file, and so missed a second fork.
+- Lasting records changed what a `Forget` can end, and with that when a detour must.
 - A draft that moves a file hides a held move of it, though nothing that is shown differs.
 - Sealing a unit's drafts by their last changes is not their order. One that is changed again must be joined by those that followed its first change.
 - Only units had cuts, so a drawing that was saved with a backup faster than it crossed never arrived. A tester found that, and an empty `rebase-merge` that stopped git.
