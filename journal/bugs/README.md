@@ -18,7 +18,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 
-## Open, and not reached (29)
+## Open, and not reached (30)
 
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
@@ -27,6 +27,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [far-chmod-refuses-owners-nfs-save](far-chmod-refuses-owners-nfs-save.md): Another site's chmod refuses the owner's save through NFS
 - [first-node-hangs-before-it-mounts](first-node-hangs-before-it-mounts.md): A new site's first node hung before it had mounted
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
+- [lock-gives-old-version-the-new-length](lock-gives-old-version-the-new-length.md): After a broken save, a new length and a lock change the old version
 - [locked-database-falls-behind-its-unit](locked-database-falls-behind-its-unit.md): A marked folder's later changes show ahead of a database that is locked
 - [marked-file-stays-behind-after-move](marked-file-stays-behind-after-move.md): A marked file stays behind when its file moves into a private folder
 - [mirror-at-restored-site-keeps-what-source-closed](mirror-at-restored-site-keeps-what-source-closed.md): If the whole site that runs `import --mirror` is put back from old disks, later passes can leave open what the source has closed
