@@ -757,3 +757,9 @@ The verdicts are by a developer who wrote none of these changes.
 | `Lab::settle` | It takes a wait that fails only for missing versions as done, as before | As strict. That message comes only after all else has been waited for, and the digests are still compared |
 | `restore-since-goes-by-arrival` | Only the setup. It stepped the clock and restarted the node, to stand for two hours that pass. A node now remembers a step until the next boot, so the story removes that memory too | As strict: the steps that are judged and their verdicts are the same |
 | `damage-beyond-a-thousand-files-blocks-waits` | Its wait could no longer succeed, so only its second check could pass it. The wait gets `--allow-missing` | The same change as above, made by the tester who judged that |
+
+## The simulator's turns
+
+| Test | Change | Verdict |
+|---|---|---|
+| Every history of the simulator | At most one for each core runs at a time, and its 120 s begin with its turn. Before, a dozen tests each ran 32 at once, and beside other work 40 seeds passed the limit. The limit, the seeds and the checks are the same | Awaits a verdict |

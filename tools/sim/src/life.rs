@@ -1,6 +1,7 @@
 //! Living through one history, so that a panic or an endless loop is a failure like any other.
 
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Condvar, LazyLock, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -9,6 +10,28 @@ use crate::{Checked, Promise, World};
 
 /// A seed takes about 50 ms, and the longest a few seconds. The rest is room for a starved machine.
 pub const TIME_LIMIT: Duration = Duration::from_secs(120);
+
+static FREE_CORES: LazyLock<Mutex<usize>> =
+    LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from).into());
+static CORE_FREED: Condvar = Condvar::new();
+
+/// A history's turn. A dozen tests each run seeds on all cores, and waiting for those must be on no history's clock.
+struct Core;
+
+impl Core {
+    fn wait() -> Self {
+        let free = FREE_CORES.lock().expect("counting does not panic");
+        *CORE_FREED.wait_while(free, |free| *free == 0).expect("counting does not panic") -= 1;
+        Self
+    }
+}
+
+impl Drop for Core {
+    fn drop(&mut self) {
+        *FREE_CORES.lock().expect("counting does not panic") += 1;
+        CORE_FREED.notify_one();
+    }
+}
 
 /// Takes steps from `next` until it has none, and settles. Returns the steps begun, and the outcome.
 ///
@@ -20,6 +43,7 @@ pub fn live(
     limit: Duration,
     mut next: impl FnMut(&World) -> Option<Step> + Send + 'static,
 ) -> (History, Checked<World>) {
+    let _core = Core::wait();
     // The steps pile up unread. `ended` is dropped when the thread returns or panics.
     let ((begin, begun), (ended, end)) = (mpsc::channel(), mpsc::channel::<()>());
     let life = thread::Builder::new().name(name).spawn(move || {
