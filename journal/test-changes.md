@@ -656,9 +656,9 @@ Each of these demanded that a change shows ahead of bytes which it [now waits fo
 | The simulator's `resolve` | It makes its calls in `in_safe_order`, as a node does | As strict, by a tester |
 | The reference's `keep_directories` | A directory whose making in a unit is held does not outlast its removal | As strict, by the developer, who did not write it. The tree must still equal the reference, and only an empty directory that its author has removed is left out |
 | The reference's saves on forgotten versions | They descend from the file's first version, as `rules/src/forget.rs` says | As strict, by a tester: it is the stated rule, and the tree must still equal the reference |
-| The reference's `ended` | A held change stops being put off when a line's head is forgotten, or an old version beside a line that is due. It went by the rule's name, to which lasting records gave other meanings | Awaits a verdict |
-| The reference's `twins` | A save on a forgotten version has the rights that all entries give it, also while a move of its twin is held. Seed 1000159 showed that the reference let those wait | Awaits a verdict |
-| The simulator's `Unread` | In the new seeds at level 4 it demands a record, but not one that lasts, since that level has none. Nothing changes at level 5 | Awaits a verdict |
+| The reference's `ended` | A held change stops being put off when a line's head is forgotten, or an old version beside a line that is due. It went by the rule's name, to which lasting records gave other meanings | As strict, by a reader: the tree must still equal the reference, and no check for a loss reads `ended`. It now has the program's own condition, so it shows that the two agree, and not that the condition is right |
+| The reference's `twins` | A save on a forgotten version has the rights that all entries give it, also while a move of its twin is held. Seed 1000159 showed that the reference let those wait | As strict, by a reader: rights never wait, the comparison is still exact, and nothing changes where no entry is held |
+| The simulator's `Unread` | In the new seeds at level 4 it demands a record, but not one that lasts, since that level has none. Nothing changes at level 5 | As strict, by a reader: the excuse goes by the level alone, and at every level a version that goes unread must still leave a record |
 | The simulator's `names_outlast_adoption` | It has the old check's one excuse, for a third site's doing, and no other. It does not run below level 5 outside adoptions | As strict, by a tester: for adoptions it is the old check again |
 
 ## With lasting records
@@ -756,10 +756,10 @@ The verdicts are by a developer who wrote none of these changes.
 | `damaged-save-at-primary-blocks-waits`, `damaged-save-at-primary-heals`, `damaged-unsent-save-blocks-fleet`, `recover-without-the-bytes-holds-up-the-fleet`, `removed-learner-leaves-unreadable-file`, `removing-a-silent-node-drops-only-copy`, `missing-fork-leaves-no-version`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence`, `bad-sector-hides-whole-of-last-save`, `mirror-brings-lost-file-back-in-the-open`, `mirror-takes-dismissed-loss-for-delete`, `mirror-takes-lost-file-for-deleted`, `lost-bytes-of-shown-version-block-fleet`, `backup-of-running-node-commits-missing-bytes`, `backup-restored-in-place-commits-missing-bytes`, `wait-after-restore-in-place-returns-early`, and the audit's settling | Waits after the loss get `--allow-missing`, which is exactly what `wait` did before | As strict: the flag changes only the status that follows a finished wait. `damaged-save-at-primary-heals` has lost it again where the bytes can be had |
 | `Lab::settle` | It takes a wait that fails only for missing versions as done, as before | As strict. That message comes only after all else has been waited for, and the digests are still compared |
 | `restore-since-goes-by-arrival` | Only the setup. It stepped the clock and restarted the node, to stand for two hours that pass. A node now remembers a step until the next boot, so the story removes that memory too | As strict: the steps that are judged and their verdicts are the same |
-| `damage-beyond-a-thousand-files-blocks-waits` | Its wait could no longer succeed, so only its second check could pass it. The wait gets `--allow-missing` | The same change as above, made by the tester who judged that |
+| `damage-beyond-a-thousand-files-blocks-waits` | Its wait could no longer succeed, so only its second check could pass it. The wait gets `--allow-missing` | Stricter, by a reader: the wait counts again, as it did before `wait` named missing versions. Files that stay incoming still make it time out |
 
 ## The simulator's turns
 
 | Test | Change | Verdict |
 |---|---|---|
-| Every history of the simulator | At most one for each core runs at a time, and its 120 s begin with its turn. Before, a dozen tests each ran 32 at once, and beside other work 40 seeds passed the limit. The limit, the seeds and the checks are the same | Awaits a verdict |
+| Every history of the simulator | At most one for each core runs at a time, and its 120 s begin with its turn. Before, a dozen tests each ran 32 at once, and beside other work 40 seeds passed the limit. The limit, the seeds and the checks are the same | As strict, by a reader: the limit is there to catch endless loops, and each history still has it. A turn is given back also after a panic or a timeout |

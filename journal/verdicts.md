@@ -560,3 +560,23 @@ The arguments, against the brief:
 | K30, a crash just after a close | **Holds** for a crash between a close and its release: the kernel's request does not say that the close is the last | Nothing within that gap. The argument rests on FUSE, which the brief does not demand: a file system in the kernel sees the release before `close` returns |
 
 The last remark does not touch the twins. There a descriptor is still open, and no layer knows what the program means.
+
+## The last mends of 0.3.0, by reading
+
+Somebody who wrote none of them read these at a7acb7f7, and ran nothing.
+
+| Mend | Outcome |
+|---|---|
+| A marked file gets its held file's rights (6fef0e66) | **A hole that it opens, against P166.** `set_attrs_of_share` also passes on wider rights and a new owner. The marked file keeps its bytes until the next share, so what was written over in private becomes readable. `keep_attrs_of_public_bytes` prevents just that for the real name |
+| Pauses below level 5 (9ed0c819, 4790a5c2) | No loss found. **A wait, whose code 0ec16ca0 has too:** `take_up_rewrites` takes every open file's lock before any lookup returns, and `read_staged` holds one while it waits for bytes. It does so at level 5 too, where it has nothing to take up |
+| Compaction keeps off a granted piece (ff9af220) | Sound. **A relative stays:** `offload` calls `close_after`, which closes such a piece at once when room is short. A scrub that finds damage, and the compaction of a pack in a bucket, close it too |
+| Samba's module (46563875, a2047294) | Nothing found in the order of the new locks, the claim of a pending delete, or a rename of a link. Samba's own source was not read |
+| The crew's recall (35238df7) | Nothing found |
+| A version that comes back is no longer due (834cdae0) | Nothing found. It only keeps a version longer |
+| The end of a detour (a4caf556) | Nothing found. The reference has the same condition, so the simulator does not judge it |
+| A set-id bit whose save changes the group (eab434a5) | Nothing found. A bit still needs the version before to have had it, and the owner and group that its author meant |
+| An author's new hub (481c5cd9) | Nothing found. A source is tried again only when the plan changes |
+| A maker that has ended (ed37b968) | Nothing found. The mover then counts, with no proof of reading |
+
+[The limits](../docs/limits.md) claimed more than was accepted in three places, which are corrected: a restore that the site knows of, that a renumbered drawing's conflict is always listed, and that K30 binds more than FUSE.
+The first of those lacked its line among the known issues. Every other remainder had one.
