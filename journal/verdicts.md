@@ -567,7 +567,7 @@ Somebody who wrote none of them read these at a7acb7f7, and ran nothing.
 
 | Mend | Outcome |
 |---|---|
-| A marked file gets its held file's rights (6fef0e66) | **A hole that it opens, against P166.** `set_attrs_of_share` also passes on wider rights and a new owner. The marked file keeps its bytes until the next share, so what was written over in private becomes readable. `keep_attrs_of_public_bytes` prevents just that for the real name |
+| A marked file gets its held file's rights (6fef0e66) | **A hole that it opens, against P166.** `set_attrs_of_share` also passes on wider rights and a new owner. The marked file keeps its bytes until the next share, so what was written over in private becomes readable. `keep_attrs_of_public_bytes` prevents just that for the real name. Mended as the reader proposed: `marked-file-opens-up-overwritten-bytes` |
 | Pauses below level 5 (9ed0c819, 4790a5c2) | No loss found. **A wait, whose code 0ec16ca0 has too:** `take_up_rewrites` takes every open file's lock before any lookup returns, and `read_staged` holds one while it waits for bytes. It does so at level 5 too, where it has nothing to take up |
 | Compaction keeps off a granted piece (ff9af220) | Sound. **A relative stays:** `offload` calls `close_after`, which closes such a piece at once when room is short. A scrub that finds damage, and the compaction of a pack in a bucket, close it too |
 | Samba's module (46563875, a2047294) | Nothing found in the order of the new locks, the claim of a pending delete, or a rename of a link. Samba's own source was not read |

@@ -362,7 +362,7 @@ impl Edit<'_, '_> {
             self.close_records_of_values(&thing);
         }
         if !thing.is_directory() && !attrs.same_access(&before) {
-            self.set_attrs_of_share(ino, &before, changes)?;
+            self.set_attrs_of_share(ino, changes)?;
         }
         Ok(ino)
     }

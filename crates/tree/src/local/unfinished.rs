@@ -306,17 +306,13 @@ impl Edit<'_, '_> {
         self.urgent = true;
     }
 
-    /// Makes a held file's `changes` to its shared bytes too, unless those have been given other rights than it had `before`.
-    pub fn set_attrs_of_share(
-        &mut self,
-        ino: Ino,
-        before: &Attrs,
-        changes: &[AttrChange],
-    ) -> Result<(), CallError> {
+    /// Makes a held file's `changes` to its shared bytes too, but lets nobody new in: those bytes may have been overwritten since.
+    pub fn set_attrs_of_share(&mut self, ino: Ino, changes: &[AttrChange]) -> Result<(), CallError> {
         let view = self.tree.view();
-        let shared = view.hold_on(ino).and_then(|hold| view.shared_file(&*hold.shared?));
-        if let Some(shared) = shared.filter(|it| it.attrs().same_access(before)) {
-            self.set_attrs(shared.ino(), changes, None)?;
+        if let Some(shared) = view.hold_on(ino).and_then(|hold| view.shared_file(&*hold.shared?)) {
+            let (before, mut after) = (shared.attrs(), shared.attrs());
+            _ = after.apply_all(changes);
+            self.set_attrs(shared.ino(), &before.changes_to(&after.no_wider_than(&before)), None)?;
             self.urgent = true;
         }
         Ok(())
