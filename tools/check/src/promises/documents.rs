@@ -153,9 +153,11 @@ fn explains(evidence: &Evidence, saved: Saved, look: Look) -> bool {
             && look.call.op != Op::Survey
             && evidence.restored_backups(look.call).any(caught_it)
     };
-    // Its own site shows the half under the real name until it has given the node up.
+    // Its own site shows the half under the real name until it has given the node up. A temporary file never had that name.
     let may_show_half = is_marked_unfinished(look.path)
-        || saved.call.site() == look.call.site() && look.call.op != Op::Survey;
+        || save.pattern == Pattern::Create
+            && saved.call.site() == look.call.site()
+            && look.call.op != Op::Survey;
     let is_partial = saved.cut_short() || evidence.was_stopped(saved) && may_show_half;
     let set_aside = saved.is_unfinished() && is_conflict_copy(look.path);
     // A site may hear of its retirement between making a file and saving it.

@@ -381,16 +381,14 @@ impl<'a> Evidence<'a> {
 
     /// Whether a clean stop of its node broke off the writing of its new file. What it had written must be kept.
     pub fn was_stopped(&self, saved: Saved) -> bool {
-        let Saved { call, save } = saved;
+        let call = saved.call;
         let met = |fault: &Fault| {
             fault.kind == FaultKind::Stop
                 && fault.hits(&call.node)
                 && fault.began <= call.end
                 && call.start <= fault.in_force
         };
-        save.pattern == Pattern::Create
-            && saved.lost_its_mount_in(&["write"])
-            && self.faults().iter().any(met)
+        saved.left_new_file() && saved.lost_its_mount_in(&["write"]) && self.faults().iter().any(met)
     }
 
     /// The first save of a file that came apart with its name vacant. It is then a delete and a new file,

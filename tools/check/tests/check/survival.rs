@@ -234,6 +234,21 @@ fn only_a_clean_stop_leaves_half_a_new_file_and_only_under_a_marked_name() {
 }
 
 #[test]
+fn so_it_does_of_a_temporary_file() {
+    let marked = "own/ship/1-0/temporary (unfinished from ship 2027-01-04 k3f9)";
+    for (fault, path) in [(FaultKind::Kill, marked), (FaultKind::Stop, OWN)] {
+        only_if_guilty(WholeVersions, |story, guilty| {
+            let (fault, path) = if guilty { (fault, path) } else { (FaultKind::Stop, marked) };
+            story.save(1.0, "ship-1", OWN, 1, None, Create);
+            story.save(2.0, "ship-1", OWN, 2, Some(1), Replace).outcome = aborted_write();
+            story.fault(fault, &["ship-1"], 2.05, 3.0);
+            story.call(5.0, "ship-1", Op::Read(path.into()), Outcome::Saw(Seen::Torn(Some(Version(2)))));
+            story.ends_with(OWN, 1);
+        });
+    }
+}
+
+#[test]
 fn a_new_file_that_was_cut_off_explains_one_marked_file_and_one_record() {
     let marked = |tag| format!("own/ship/1-0/temporary (unfinished from ship 2027-01-04 {tag})");
     let cut_off = |story: &mut Story, pattern| {
