@@ -62,7 +62,8 @@ fn a_site_that_was_rebuilt_while_at_sea_keeps_its_unsent_saves_for_a_rescue() {
     assert!(fs::read(outside.path().join("survey")).unwrap() == survey);
 
     fs::write(lab.mount("skarv-2").join("log"), "calm").unwrap();
-    lab.wait("bergen", &["--site", "skarv"], PATIENCE).unwrap();
+    lab.wait("bergen", &["--site", "skarv", "--allow-missing"], PATIENCE).unwrap();
+    assert_refused(run(&lab, "bergen", "wait --site skarv"), "1 file(s) is missing: survey");
     assert_eq!(fs::read_to_string(lab.mount("bergen").join("log")).unwrap(), "calm");
 }
 
