@@ -149,6 +149,28 @@ impl Group {
         }
     }
 
+    /// Likewise, but keeps the node out of the site log until the others have done `work`. Otherwise it is back at once.
+    pub async fn give_up_during<T>(&self, node: usize, work: impl Future<Output = T>) -> T {
+        let (silent, other) = (self.site(node), self.site((node + 1) % self.nodes.len()));
+        let (id, before) = (silent.node(), silent.fence());
+        for site in self.running() {
+            let log = site.0.log.clone();
+            site.0.net.serve(Service::Raft, move |from, request| {
+                let log = log.clone();
+                async move { if from == id { Default::default() } else { log.handle(from, request).await } }
+            });
+        }
+        self.deafen(node, true);
+        while crate::locks::losses::of(&other.view(), id).fence == before {
+            let era = order::era(&other.view());
+            other.submit_and_show(Order::GiveUp { node: id, era }, Default::default()).await;
+        }
+        let outcome = work.await;
+        self.running().for_each(Site::serve_log);
+        until("the node hears that it was given up", async || silent.fence() != before).await;
+        outcome
+    }
+
     /// Keeps file bytes from reaching a node, or lets them again. It still follows the site log.
     pub fn starve(&self, node: usize, starved: bool) {
         self.running().for_each(Site::serve_bytes);

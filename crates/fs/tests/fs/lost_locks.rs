@@ -100,8 +100,7 @@ async fn an_exclusive_file_is_a_lock_that_is_lost_only_once_its_name_is_taken() 
     let lost = a.create(loser.caller, Ino::ROOT, b"lost", 0o644, REWRITE).await.unwrap().handle;
     let kept = a.create(keeper.caller, Ino::ROOT, b"kept", 0o644, REWRITE).await.unwrap().handle;
     a.write(kept, 0, "mine").await;
-    group.give_up(0).await;
-    b.put("lost", "theirs").await;
+    group.give_up_during(0, b.put("lost", "theirs")).await;
     group.site(0).confirmed().await;
 
     assert_eq!(changes(&a, loser.caller).await, [Some(Errno::IO); 6]);
