@@ -763,6 +763,6 @@ The verdicts are by a developer who wrote none of these changes.
 | Test | Change | Verdict |
 |---|---|---|
 | Every history of the simulator | At most one for each core runs at a time, and its 120 s begin with its turn. Before, a dozen tests each ran 32 at once, and beside other work 40 seeds passed the limit. The limit, the seeds and the checks are the same | As strict, by a reader: the limit is there to catch endless loops, and each history still has it. A turn is given back also after a panic or a timeout |
-| The checker's `WholeVersions` | A clean stop in the middle of a write leaves the half under a marked name. The checker allowed that for a new file, and not for a save's temporary file, so seed 3 failed when its arbiter read one. It now allows exactly that: the same save's bytes, a marked name, a clean stop, a failed `write`. A new test accuses a kill, and the document's own name | Awaits a verdict |
-| `a_site_that_was_rebuilt_while_at_sea_keeps_its_unsent_saves_for_a_rescue` | Its last `wait` is beside a missing version. It gets `--allow-missing`, and a plain `wait` must now fail and name the file | Awaits a verdict |
-| `an_exclusive_file_is_a_lock_that_is_lost_only_once_its_name_is_taken` | Its node was given up while it ran on, and now is back at once, with its file. The setup keeps it out of the site log until its neighbour has taken the name. The assertions are the same | Awaits a verdict |
+| The checker's `WholeVersions` | A clean stop in the middle of a write leaves the half under a marked name. The checker allowed that for a new file, and not for a save's temporary file, so seed 3 failed when its arbiter read one. It now allows exactly that: the same save's bytes, a marked name, a clean stop, a failed `write`. A new test accuses a kill, and the document's own name | Accepted, by a reader. It allows only the listed copy that the manual promises. Under the document's name a half is judged as before, and so it is after a kill |
+| `a_site_that_was_rebuilt_while_at_sea_keeps_its_unsent_saves_for_a_rescue` | Its last `wait` is beside a missing version. It gets `--allow-missing`, and a plain `wait` must now fail and name the file | Stricter, by a reader: the flag waits for all that `wait` did before, and the plain one must exit 1 and name that one file |
+| `an_exclusive_file_is_a_lock_that_is_lost_only_once_its_name_is_taken` | Its node was given up while it ran on, and now is back at once, with its file. The setup keeps it out of the site log until its neighbour has taken the name. The assertions are the same | As strict, by a reader. A name can be taken only while its node is silent, as the manual says, and the setup now makes sure of that. The other lock still has to survive the same silence |
