@@ -12,7 +12,7 @@ use super::content::{Content, items, line};
 use super::patterns::{close, step as named};
 use super::session::{Session, names_in};
 use crate::history::{Error, Op, Outcome, Pattern, SECOND};
-use crate::layout::{Collection, board};
+use crate::layout::{Collection, board, is_marked_unfinished};
 
 /// Returns the mean pause after it, in ms.
 pub fn step(session: &mut Session) -> u64 {
@@ -61,7 +61,12 @@ pub fn read(session: &mut Session, collection: Collection, site: &str) {
 
 pub fn items_of(collection: Collection, path: &Path) -> std::io::Result<Vec<Option<u64>>> {
     Ok(match collection {
-        Collection::Claims => names_in(path)?.iter().map(|name| name.parse().ok()).collect(),
+        // A claim that a stop has broken off was never made.
+        Collection::Claims => names_in(path)?
+            .iter()
+            .filter(|name| !is_marked_unfinished(name))
+            .map(|name| name.parse().ok())
+            .collect(),
         _ => items(&fs::read(path)?),
     })
 }

@@ -25,6 +25,12 @@ pub const OPEN_FILE_SAVED: Micros = 30 * SECOND;
 pub const LOST_RACE: &[Errno] =
     &[Errno::NOENT, Errno::EXIST, Errno::NOTEMPTY, Errno::NOTDIR, Errno::ISDIR, Errno::INVAL];
 
+/// Whether the node of `call` ended during one of these steps.
+pub fn lost_its_mount_in(call: &Call, steps: &[&str]) -> bool {
+    matches!(&call.outcome, Outcome::Failed(error)
+        if error.is(&[Errno::CONNABORTED, Errno::NOTCONN]) && steps.iter().any(|step| error.text.starts_with(step)))
+}
+
 /// A save, and the call that made it.
 #[derive(Clone, Copy)]
 pub struct Saved<'a> {
@@ -59,8 +65,7 @@ impl Saved<'_> {
 
     /// Whether its node ended during one of these steps.
     pub fn lost_its_mount_in(&self, steps: &[&str]) -> bool {
-        matches!(&self.call.outcome, Outcome::Failed(error)
-            if error.is(&[Errno::CONNABORTED, Errno::NOTCONN]) && steps.iter().any(|step| error.text.starts_with(step)))
+        lost_its_mount_in(self.call, steps)
     }
 
     /// Whether a full disk refused a write to its new file, after which its `close` saved the others.

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use super::evidence::{Evidence, LOST_RACE, Saved, Survey};
+use super::evidence::{Evidence, LOST_RACE, Saved, Survey, lost_its_mount_in};
 use super::{Promise, Verdict};
 use crate::history::{Call, Conflict, NEVER, Op, Outcome, Seen, Version};
 use crate::layout::{
-    Area, QUARANTINE, RECOVERED, ROOT, file_key, is_conflict_copy, is_marked_unfinished, site_of,
+    Area, Collection, QUARANTINE, RECOVERED, ROOT, file_key, is_conflict_copy, is_marked_unfinished,
+    parent_of, site_of,
 };
 
 pub fn check(evidence: &Evidence, verdict: &mut Verdict) {
@@ -65,6 +66,20 @@ fn unfinished(evidence: &Evidence, path: &str, is_marked: bool, look: &Call) -> 
     unfinished.map(|saved| saved.save.version).collect()
 }
 
+/// How many claims beside a marked `path`, or lines of the ledger that it is a copy of, had been cut off by the time of a look.
+fn unfinished_items(evidence: &Evidence, path: &str, is_marked: bool, look: &Call) -> usize {
+    let (place, kind) = match is_marked {
+        true => (parent_of(path), Collection::Claims),
+        false => (path.split(" (").next().unwrap_or(path), Collection::Ledger),
+    };
+    let is_cause = |call: &&Call| {
+        matches!(&call.op, Op::Add(to, _) if to == place && Collection::at(to) == Some(kind))
+            && call.start < look.end
+            && lost_its_mount_in(call, &["write", "unlock", "close"])
+    };
+    evidence.calls.iter().filter(is_cause).count()
+}
+
 /// Where only one site writes, each copy among `files` needs a cause of its own. A survey also
 /// says what the copy holds, which must be what that cause would leave.
 fn check_copies<'a>(
@@ -79,7 +94,7 @@ fn check_copies<'a>(
     }));
     // Those that name their version choose first.
     copies.sort_by_key(|(_, seen)| version_in(*seen).is_none());
-    let mut causes = BTreeMap::new();
+    let (mut causes, mut items) = (BTreeMap::new(), BTreeMap::new());
     for (path, seen) in copies {
         let is_marked = !is_conflict_copy(path);
         let (rewrites, doubled) =
@@ -99,6 +114,10 @@ fn check_copies<'a>(
             rewrites.swap_remove(rewrite);
         } else if !is_marked && doubled.iter().any(explains) {
             doubled.clear();
+        } else if let used = items.entry((file_key(path), is_marked)).or_insert(0)
+            && *used < unfinished_items(evidence, path, is_marked, look)
+        {
+            *used += 1;
         } else {
             verdict.accuse(
                 Promise::NoNeedlessConflict,
@@ -190,10 +209,13 @@ fn check_records(evidence: &Evidence, verdict: &mut Verdict) {
             .filter(|it| file_key(&inside(it)) == file_key(path) && is_marked(it) == are_marked)
             .count()
     };
+    let cut_off = |path: &str, is_marked| {
+        unfinished(evidence, path, is_marked, call).len() + unfinished_items(evidence, path, is_marked, call)
+    };
     let needless = |path: &str| {
         matches!(Area::of(path), Area::Own(_) | Area::Archive)
-            && (records_of(path, false) > unfinished(evidence, path, false, call).len() + doubled(path)
-                || records_of(path, true) > unfinished(evidence, path, true, call).len())
+            && (records_of(path, false) > cut_off(path, false) + doubled(path)
+                || records_of(path, true) > cut_off(path, true))
     };
     if let Some(record) = records.iter().find(|record| needless(&inside(record))) {
         verdict.accuse(

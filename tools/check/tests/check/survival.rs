@@ -249,6 +249,21 @@ fn so_it_does_of_a_temporary_file() {
 }
 
 #[test]
+fn a_claim_or_a_ledgers_line_that_was_cut_off_explains_one_copy() {
+    for (place, copy) in [
+        ("own/ship/claims", "own/ship/claims/7 (unfinished"),
+        ("own/ship/ledger", "own/ship/ledger (conflict"),
+    ] {
+        only_if_guilty(NoNeedlessConflict, |story, guilty| {
+            story.call(1.0, "ship-1", Op::Add(place.into(), 7), aborted_write());
+            for tag in &["k3f9", "m2x7"][..1 + usize::from(guilty)] {
+                story.tree.insert(format!("{copy} from ship 2027-01-04 {tag})"), Entry::default());
+            }
+        });
+    }
+}
+
+#[test]
 fn a_new_file_that_was_cut_off_explains_one_marked_file_and_one_record() {
     let marked = |tag| format!("own/ship/1-0/temporary (unfinished from ship 2027-01-04 {tag})");
     let cut_off = |story: &mut Story, pattern| {
