@@ -33,10 +33,14 @@ open() {
 # works COMMAND...: as `must`, for a step whose failure is the defect.
 works() { "$@" >"$T/works.out" 2>&1 || shows "$* ($(tail -n 3 "$T/works.out"))"; }
 
-# catch_up NODE...: waits at each for every site's saves.
+# catch_up NODE...: waits at each for every site's saves. Some kept fleets have lost the three files in lost/, which `wait` then names.
 catch_up() {
     local node
-    for node in "$@"; do works on "$node" wait --timeout 80; done
+    for node in "$@"; do
+        on "$node" wait --timeout 80 >"$T/waited" 2>&1 ||
+            grep -qxF "error: the newest version of 3 file(s) is missing: lost/displaced, lost/edited, lost/new" "$T/waited" ||
+            shows "wait at $node ($(tail -n 3 "$T/waited"))"
+    done
 }
 
 # is_as NAME NODE...: each shows exactly the files in shown/NAME, and at least its history and conflicts.
