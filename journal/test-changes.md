@@ -768,3 +768,5 @@ The verdicts are by a developer who wrote none of these changes.
 | `an_exclusive_file_is_a_lock_that_is_lost_only_once_its_name_is_taken` | Its node was given up while it ran on, and now is back at once, with its file. The setup keeps it out of the site log until its neighbour has taken the name. The assertions are the same | As strict, by a reader. A name can be taken only while its node is silent, as the manual says, and the setup now makes sure of that. The other lock still has to survive the same silence |
 | The checker's `NoNeedlessConflict`, and its listing of claims | A stop between a claim's write and its close leaves a marked file, and one between a ledger's write and its unlock a conflict copy. Each such call that lost its mount now explains one copy and one record, and a marked claim counts as not made. A new test accuses a second copy. A reader traced both; no run has met them | **Refused in one point**, by a reader. The claims are accepted: the manual promises that marked file, and an acknowledged claim under a marked name still counts as lost. So is a ledger's copy after a failed `write` or `unlock`. But `unfinished_items` also excuses one after a failed `close`, when the unlock has already saved the line, and that copy would be a bug. Accepted once a ledger's steps are only `write` and `unlock`, and a test accuses the copy after `close` |
 | `catch_up` of the kept fleets | Two of them were made with three lost files, which `wait` now names, with status 1. That exact message is accepted, and no other failure | Accepted, by a reader. The node makes that message only after its whole wait has succeeded (`Request::Wait` in `control/answer.rs`), so a timeout, another error or any other missing file still fails, and `is_as` still demands the three records. It allows the message and does not demand it: the rebuilt site's test above does. Three fleets have those files, not two: 55, 55-grown and 56 |
+
+The refused point is mended as the reader asked: a ledger's failed `close` explains no copy, and a test accuses one.

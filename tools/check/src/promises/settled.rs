@@ -68,14 +68,14 @@ fn unfinished(evidence: &Evidence, path: &str, is_marked: bool, look: &Call) -> 
 
 /// How many claims beside a marked `path`, or lines of the ledger that it is a copy of, had been cut off by the time of a look.
 fn unfinished_items(evidence: &Evidence, path: &str, is_marked: bool, look: &Call) -> usize {
-    let (place, kind) = match is_marked {
-        true => (parent_of(path), Collection::Claims),
-        false => (path.split(" (").next().unwrap_or(path), Collection::Ledger),
+    let (place, kind, last_step) = match is_marked {
+        true => (parent_of(path), Collection::Claims, "close"),
+        false => (path.split(" (").next().unwrap_or(path), Collection::Ledger, "unlock"),
     };
     let is_cause = |call: &&Call| {
         matches!(&call.op, Op::Add(to, _) if to == place && Collection::at(to) == Some(kind))
             && call.start < look.end
-            && lost_its_mount_in(call, &["write", "unlock", "close"])
+            && lost_its_mount_in(call, &["write", last_step])
     };
     evidence.calls.iter().filter(is_cause).count()
 }

@@ -264,6 +264,16 @@ fn a_claim_or_a_ledgers_line_that_was_cut_off_explains_one_copy() {
 }
 
 #[test]
+fn a_ledgers_line_that_its_unlock_has_saved_explains_none() {
+    only_if_guilty(NoNeedlessConflict, |story, guilty| {
+        let error = Error::from(std::io::Error::from(rustix::io::Errno::CONNABORTED));
+        let outcome = Outcome::Failed(error.during(if guilty { "close" } else { "unlock" }));
+        story.call(1.0, "ship-1", Op::Add("own/ship/ledger".into(), 7), outcome);
+        story.tree.insert("own/ship/ledger (conflict from ship 2027-01-04 k3f9)".into(), Entry::default());
+    });
+}
+
+#[test]
 fn a_new_file_that_was_cut_off_explains_one_marked_file_and_one_record() {
     let marked = |tag| format!("own/ship/1-0/temporary (unfinished from ship 2027-01-04 {tag})");
     let cut_off = |story: &mut Story, pattern| {
