@@ -770,3 +770,7 @@ The verdicts are by a developer who wrote none of these changes.
 | `catch_up` of the kept fleets | Two of them were made with three lost files, which `wait` now names, with status 1. That exact message is accepted, and no other failure | Accepted, by a reader. The node makes that message only after its whole wait has succeeded (`Request::Wait` in `control/answer.rs`), so a timeout, another error or any other missing file still fails, and `is_as` still demands the three records. It allows the message and does not demand it: the rebuilt site's test above does. Three fleets have those files, not two: 55, 55-grown and 56 |
 
 The refused point is mended as the reader asked: a ledger's failed `close` explains no copy, and a test accuses one.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The checker's count of a moved file's versions | A stop broke a rewrite off, a mover deleted the copy, and seed 3 failed because the file itself stayed. Each broken rewrite now explains one conflict copy, which is deleted or stays apart from its file. A new test accuses both after a finished rewrite | Awaits a verdict |

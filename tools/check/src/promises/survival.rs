@@ -165,7 +165,18 @@ fn check_moved(
             save.site() == delete.site() && save.node != delete.node && evidence.overlap(save, delete)
         })
     };
-    let deleted = changes.iter().any(|call| is_delete(call) && call.acknowledged() && !is_overtaken(call));
+    // A rewrite that was broken off leaves one copy. That is another file, whether it is deleted or stays.
+    let broken_off = || saves.iter().filter(|saved| saved.is_unfinished());
+    let is_of_such_copy =
+        |call: &Call| is_conflict_copy(call.op.path()) && broken_off().any(|it| it.call.start < call.end);
+    let deletes =
+        || changes.iter().filter(|call| is_delete(call) && call.acknowledged() && !is_overtaken(call));
+    let deleted =
+        deletes().count() > deletes().filter(|call| is_of_such_copy(call)).count().min(broken_off().count());
+    let is_copy = |saved: &&Saved| {
+        places.get(&saved.save.version).is_some_and(|paths| paths.iter().any(|path| is_conflict_copy(path)))
+    };
+    let count = remaining.len() - broken_off().filter(is_copy).count();
     let edits = saves.iter().filter(|saved| saved.save.parent.is_some()).count();
     let most = if deleted && (one_site || only_deleted) {
         0
@@ -174,9 +185,7 @@ fn check_moved(
     } else {
         edits.max(1)
     };
-    if remaining.len() > most
-        && (remaining.len() > most + 1 || !evidence.may_be_doubled(&saves[0].save.path, survey.call))
-    {
+    if count > most && (count > most + 1 || !evidence.may_be_doubled(&saves[0].save.path, survey.call)) {
         let claim = format!("at most {most} versions of a file should remain, but there are {remaining:?}");
         verdict.accuse(Promise::NoNeedlessConflict, claim, &story());
     }
