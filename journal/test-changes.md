@@ -774,3 +774,5 @@ The refused point is mended as the reader asked: a ledger's failed `close` expla
 | Test | Change | Verdict |
 |---|---|---|
 | The checker's count of a moved file's versions | A stop broke a rewrite off, a mover deleted the copy, and seed 3 failed because the file itself stayed. Each broken rewrite now explains one conflict copy, which is deleted or stays apart from its file. A new test accuses both after a finished rewrite | **Refused on one point**, by a reader. The old count was wrong, since the copy is another file (rule 2), and the check for a loss is untouched. But one broken rewrite is spent twice: it excuses a copy's delete in `deleted`, and also a copy that stays in `count`. So at one site, a copy whose delete was acknowledged may come back unaccused, beside its file or after both were deleted. That is a wrong answer, which the old count accused. Acceptable once the excused deletes and the excused copies together number at most the broken rewrites (a delete that a concurrent change may undo aside), and a test accuses both stories |
+
+That point is mended as the reader asked: at one site a broken rewrite explains a deleted copy or a remaining one, never both. A test accuses both stories.

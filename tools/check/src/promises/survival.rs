@@ -171,12 +171,14 @@ fn check_moved(
         |call: &Call| is_conflict_copy(call.op.path()) && broken_off().any(|it| it.call.start < call.end);
     let deletes =
         || changes.iter().filter(|call| is_delete(call) && call.acknowledged() && !is_overtaken(call));
-    let deleted =
-        deletes().count() > deletes().filter(|call| is_of_such_copy(call)).count().min(broken_off().count());
+    let copies_deleted = deletes().filter(|call| is_of_such_copy(call)).count().min(broken_off().count());
+    let deleted = deletes().count() > copies_deleted;
+    // Only another site's change can bring a deleted one back.
+    let copies_left = broken_off().count() - if one_site { copies_deleted } else { 0 };
     let is_copy = |saved: &&Saved| {
         places.get(&saved.save.version).is_some_and(|paths| paths.iter().any(|path| is_conflict_copy(path)))
     };
-    let count = remaining.len() - broken_off().filter(is_copy).count();
+    let count = remaining.len() - broken_off().filter(is_copy).count().min(copies_left);
     let edits = saves.iter().filter(|saved| saved.save.parent.is_some()).count();
     let most = if deleted && (one_site || only_deleted) {
         0

@@ -178,6 +178,27 @@ fn the_copy_of_a_broken_rewrite_is_deleted_apart_from_its_file() {
 }
 
 #[test]
+fn and_stays_deleted() {
+    let copy = FILE.replace(".txt", " (conflict from ship 2027-01-04 k3f9).txt");
+    for file_stays in [true, false] {
+        only_if_guilty(NoNeedlessConflict, |story, guilty| {
+            story.save(1.0, "ship-1", FILE, 1, None, Create);
+            story.save(2.0, "ship-1", FILE, 2, Some(1), Truncate).outcome = aborted_write();
+            story.fault(FaultKind::Stop, &["ship-1"], 2.05, 3.0);
+            story.call(5.0, "ship-1", Op::Delete(copy.clone()), Outcome::Done);
+            if file_stays {
+                story.ends_with(FILE, 1);
+            } else {
+                story.call(6.0, "ship-1", Op::Delete(FILE.into()), Outcome::Done);
+            }
+            if guilty {
+                story.ends_with(&copy, 2);
+            }
+        });
+    }
+}
+
+#[test]
 fn at_one_site_only_a_neighbours_save_that_was_under_way_outlives_a_delete() {
     for (at, node) in [(1.05, "ship-1"), (1.2, "ship-2")] {
         only_if_guilty(NoNeedlessConflict, |story, guilty| {
