@@ -37,5 +37,6 @@ Of sixteen whole runs up to 0ec16ca0, four passed. Two thirds of the chance fail
 | 81d282d1 | CI | 2,635 passed, 1 failed: [a second copy after a hub's failure](bugs/standby-draws-second-copy-after-hub-fails.md) |
 | ea91f435, stories and fleet tests only | A load of 100 to 300 | 1,564 passed, 4 failed: an empty field in JSON, a needless copy at a renumbering, a save that [compaction left waiting](grants.md), and a Samba module that was newer than its node |
 | a7acb7f7 | Builds and some tests beside its second half | 5 failed. Three expected `wait` to pass over lost files, one raced with a node's return, and the checker did not know a temporary file's marked name. Each change has its row in [test-changes.md](test-changes.md) |
+| 2fc4fa57 | The checker's own runs beside its second half | 1 failed: the checker took the deletion of a broken rewrite's copy for the file's. Once that was mended, nine seeds of stops, eight runs of that seed and the checker's whole phase passed |
 
 `fsx` took nearly all of its 600 s in the run of 10ff6657, under load. 4,000 of its operations take as long as at 0ec16ca0, in two runs each.
