@@ -5,10 +5,10 @@ Its journal files say what has been compiled and run, which is little, and what 
 
 | Patch | Base | Its journal files | About |
 |---|---|---|---|
-| `databases` | 0e8306d4 | database-logs.md | A database's log names its version |
+| `databases` | 9697367c | database-logs.md | A database's log names its version. Two seeds fail, and a change to the simulator has no verdict |
 | `halves` | 2fc4fa57 | finishing.md, halves.md, samba-module.md | Marked files that move, halves at a pause, and Samba's lengths and streams |
 | `commits` | a7acb7f7 | arrivals.md, commits-and-credits.md, old-disks.md | Who wrote a conflict, commits on a full primary, and what is left of old disks. It takes four scripts off the list unplayed, and loosens the simulator in two places with no verdict |
-| `kernel` | a7acb7f7 | hooks.md | Directory locks, `io_uring`, hidden callers and mappings |
+| `kernel` | a7acb7f7 | hooks.md | Narrows mappings and `splice` through `io_uring`, and ends no row. `kernel-hooks.patch`, on the same base, is a cure by BPF that the kernel refused to load: keep it, and do not merge it |
 | `rights` | 2fc4fa57 | arrivals.md, ports.md, private-work.md, remaining-losses.md, rights.md, trust.md | Copied lock files, clock steps, set-id bits, K61, ports, and equal shapefiles |
 
 ## What the landed replacements still owe
