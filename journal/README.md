@@ -7,6 +7,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 
 - [The main job, and the number that measures it](main-job.md)
 - [What we took from Bayou, Coda and Ficus](bayou-coda-ficus.md)
+- [The real voyage, and its benchmark](voyage.md)
 - [The baseline](baseline.md)
 - [The figures of the first releases](first-figures.md)
 - [The figures of 0.2, beside earlier versions](figures-of-0.2.md)
@@ -23,6 +24,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [A save claims its name; it does not move the other versions away](claims.md)
 - [Drafts: how a save by replacement becomes one version](drafts.md)
 - [When an open file is finished](finishing.md)
+- [The last halves](halves.md)
 - [Which renames are saves](identity.md)
 - [One rule for unread work](unread-work.md)
 - [Records of unread work that last](lasting-records.md)
@@ -45,6 +47,8 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Changing the primary, and taking commits back](succession.md)
 - [One history for each site](foundings.md)
 - [Three rules for old disks](old-disks.md)
+- [Commits, credits, locks and repeats](commits-and-credits.md)
+- [New seeds after the last replacements](new-seeds.md)
 - [When a site loses the only copy of a save](lost-saves.md)
 - [A version whose bytes nobody has is missing, and is never given up](missing-versions.md)
 - [Seeding a site](seeding.md)
@@ -122,6 +126,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [A quicker mount: loans, passes and riders](loans.md)
 - [A quicker mount: one thread for the kernel's requests, and what is left](crew.md)
 - [What the kernel does not tell the node: `sync`, unfit machines and mappings](kernel.md)
+- [Hooks in the kernel, and the last of the mappings](hooks.md)
 - [Zeros on Linux before 6.6](older-kernels.md)
 - [Node ids for directories that change behind the kernel's back](node-ids.md)
 - [Staging writes, and when other sites may see them](staging.md)
@@ -149,6 +154,10 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [The console's key, and who else can hold its port](console-key.md)
 - [Who may reach the console, and how the service gets a low port](ports.md)
 - [What a void entry, a set-id bit and an import may reach, and what no system can keep out](trust.md)
+- [Seven mends to rights, clocks and ports, and what a tester found in them](rights.md)
+- [Seven mends to rights, clocks and ports: what has been run](rights.md)
+- [Parity in the packs of a lone node](parity.md)
+- [Three known issues that are not inherent, and what each would take](remaining-losses.md)
 - [How little privilege the service needs](service.md)
 - [Usage and quotas, at no cost to a save](usage-and-quotas.md)
 
@@ -166,6 +175,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [What the lab's links lacked](lab-links.md)
 - [A fresh machine](fresh-machine.md)
 - [Room is granted at the write](grants.md)
+- [A database's log names its version](database-logs.md)
 - [Where the tests' time went](test-time.md)
 - [A test run that can be trusted](dependable-runs.md)
 - [What new testers found](testers.md)

@@ -94,7 +94,7 @@ a command climbs from each folder once, and companions take five reads.
 | Random work in a marked folder showed five states in 137 calls that nobody had | A draft that was changed again fell behind later ones. Those now join it, if they are the same user's | `packed-young-file-keeps-its-units-order` |
 
 These held on real fleets: archives, conflicting shapefiles, an absent vessel, rights that close, local changes to held files, a primary that is rebuilt or retires a site while it holds entries,
-and random work at three sites through an upgrade, a rollback and the raising of the level. Two bugs are open: `locked-database-falls-behind-its-unit` and `equal-shapefiles-conflict`.
+and random work at three sites through an upgrade, a rollback and the raising of the level. Two more bugs showed: [one with locks](bugs/locked-database-falls-behind-its-unit.md), and `equal-shapefiles-conflict`.
 
 ## Bugs that it ends
 

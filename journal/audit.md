@@ -629,3 +629,32 @@ One `mv` at a site that is cut off, against one such save at another, gives the 
 A judge that also looks under that name, if another site's failed save had renamed the edit's base, finds all 908 of the record's checks of P4 to hold. Nobody else has read that change, so it is not in, and the run counts as broken.
 
 **Not audited:** what came after 367fc3fe, such as f9246041 and 1045c666 (appends) and 278b8a51 (silent peers). No run has a feeder.
+
+## The last check
+
+By an auditor who had written none of the code, with 120 s of faults. The build was the tests' own, optimised and with debug assertions. Each run had a machine of eight cores to itself, and nothing was left out.
+**At c42eb283, 21 of 30 new seeds held.** None lost a save. Between them they put all forty promises to the test.
+
+| Seeds | Kind | Verdict |
+|---|---|---|
+| 5020, 5035 | rarer | **P13, P20:** *Folder*. **P8, P27:** *Duplicate*, below |
+| 5020, 5039 | rarer, metered | **P10:** [killed-sites-backup-rename-empties-name](bugs/killed-sites-backup-rename-empties-name.md), which is new |
+| 5035 | rarer | **P10:** a mapping showed two versions within one block, during a `write` in place on its own node. A local disk does so too, so this is probably the judge's mistake |
+| 5014, 5029 | rescues | **P28:** `backup restore` failed, naming conflict copies that crashes had left unfinished: "it was still growing, and may lack its end". The restored files matched the mount, and the rebuilds held. Earlier rounds did not meet this |
+| 5036 | services | **P14:** [commit-is-called-before-primary-shows-it](bugs/commit-is-called-before-primary-shows-it.md), which is new |
+| 5028 | backups | **P20:** [restored-site-brings-old-name-back](bugs/restored-site-brings-old-name-back.md) |
+| 5018 | sick | **P20:** a copy of a counter. Its writer's node was cut off for 15 s, and lost its lock. [The manual](../docs/semantics.md#locks) says that its writes then become a copy, and the judge does not know that |
+| 5012 | engineers | **P6:** after the editor's site was killed, one open of a guarded file got `ETXTBSY`, though that node's status no longer had the notice. Not traced |
+| 5010, 5025, 5011, 5026, 5027, 5013 | hubs, upkeep, engineers, backups | Held |
+| 5015 to 5017, 5030 to 5033 | backlog, wider, usual, sick | Held |
+| 5019, 5022 to 5024, 5034, 5037, 5038 | editors, network, blackouts, metered | Held |
+| 5021 | services | Held |
+
+***Duplicate*** is a trade that has been made since the last round. A save by `close` whose duplicate is still open [does not finish its file](../docs/semantics.md#files-that-stay-open), so after a crash the version before has the name.
+The judge still holds that save to the forty promises, and has not been changed. So a rarer run now has two reasons not to hold.
+
+Seeds 5021 and 5036 were started twice. The first time they could not be tried, since their machines lacked Samba's module.
+
+One trial came first: `--rarer --seed 4990`, at 5fcf6780. It showed *Folder* and *Duplicate*, and a copy of a counter, as in 5018.
+
+The findings were matched to bugs by their stories, and the judge prints only the first four of each promise. **Not audited:** `--upgrades`, and any change after c42eb283. No run has a feeder.

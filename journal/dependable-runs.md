@@ -15,6 +15,38 @@ Of sixteen whole runs up to 0ec16ca0, four passed. Two thirds of the chance fail
 
 80 stories of the first stage took 2,362 s in all when isolated, against the 3,082 s in `seconds`. Those were different loads, so this shows only that isolation is not grossly slower.
 
+## The short seeds have little margin
+
+They failed in three of five whole runs whose records are gone. Their clients wait only for each other, so a fleet saturates whatever cores it gets, and a round of the site log then takes about 0.3 s.
+A profile of that was flat. The limit of 10 s is thus about thirty rounds, and only SQLite's calls come near it.
+
+| Cause | Whose | Mend |
+|---|---|---|
+| [A first query in WAL mode took thirty rounds](bugs/first-query-of-a-log-takes-thirty-rounds.md) | The product's | Most of its locks stay on the node |
+| [A waiter slept through its turn](bugs/waiter-sleeps-through-its-turn.md) | The product's | It is woken |
+| Two turns ahead counted as one wait; a row of commits as one call; a takeover was given up during a cut | The checker's | See [test-changes.md](test-changes.md#chance-failures) |
+| A commit with a rollback journal takes some twenty rounds, and more behind another node's | The product's | **None** |
+| SQLite gives up behind one long turn after 17 s and its own calls, which came to 19.9 s of the 21 | The product's | **None** |
+
+Each run below was of one fleet, on eight cores of a machine at a load of 100 to 400. `make test` gives three fleets 32 cores. The figure is the longest wait, in % of its limit.
+
+| Build | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| With the waiter woken, and turns counted | **117** | 90 | **112** |
+| With the index's locks on the node | **104**, **101**, 70 | 89, 63, 73 | 74, 68, 57 |
+
+Both of the last failures were one commit with a rollback journal, behind another node's, in seed 1's finale. So the seeds still need their cores. Fewer fleets at once would give margin, and would cost minutes.
+Before any of this, with no cores of their own, all three seeds failed, two of them cut short by the checker's mistakes.
+
+## Other tests that are near their limits
+
+- `readers_at_both_sites_…` waited for a version with a second reader, and so kept it out. At a load of 300, most of its databases stood at their 15th commit for minutes. It was not seen to pass the 180 s.
+- `deleting_frees_a_full_primary_…` needs 30 files, and its disk takes 120 to 123 MiB in the later fillings. Room is set aside in pieces of 2 MiB, which probably explains why a 31st is sometimes refused already at its creation.
+  One more file of the site log would cost the 30th. It held in 8 runs, and so did 11 of a script like it. **Nothing was changed.**
+- `many-merged-directories-stop-the-link` failed two of four runs even with a core to itself: [its work was still quadratic](bugs/many-merged-directories-stop-the-link.md). It then held four times. Its setup is also near its 100 s on a crowded machine.
+- `programs_on_two_nodes_take_turns_…` failed once with `locking protocol`, at a load of over 400 and beside another fleet in its session. That is not traced. Alone it then passed six times, and five at the commit before.
+- Linux gives each session the same share of crowded cores. Each story is a session, and all fleet tests together are one. Only `# Timed:` stories were given more, since any other shift needs whole runs to judge it.
+
 ## Wrong turns
 
 - **A story that keeps its places while its lab waits for more** can stop all stories for ever: each holds two, and none gets enough. So `up` gives them back first.
@@ -38,5 +70,16 @@ Of sixteen whole runs up to 0ec16ca0, four passed. Two thirds of the chance fail
 | ea91f435, stories and fleet tests only | A load of 100 to 300 | 1,564 passed, 4 failed: an empty field in JSON, a needless copy at a renumbering, a save that [compaction left waiting](grants.md), and a Samba module that was newer than its node |
 | a7acb7f7 | Builds and some tests beside its second half | 5 failed. Three expected `wait` to pass over lost files, one raced with a node's return, and the checker did not know a temporary file's marked name. Each change has its row in [test-changes.md](test-changes.md) |
 | 2fc4fa57 | The checker's own runs beside its second half | 1 failed: the checker took the deletion of a broken rewrite's copy for the file's. Once that was mended, nine seeds of stops, eight runs of that seed and the checker's whole phase passed |
+| a7fbd9a3 | CI | Passed, in 35 minutes |
+| Later commits, now lost | Tests beside it; then CI | One run stopped at the lint. One failed 2 of 2,955: a race in code that is lost too, and the checker's wait in WAL mode. CI then failed, and its output was not kept |
+| 5fcf6780, without the build | Builds and seeds beside it | 2,924 passed, 4 failed: two seeds of the simulator, which were real bugs; a false accusation by the checker; and a story that waited for an open file |
+| c42eb283, a fresh clone | The end of that run beside its build | **All 2,931 passed,** in 41 minutes with the build. After it only the checker and documents changed |
 
-`fsx` took nearly all of its 600 s in the run of 10ff6657, under load. 4,000 of its operations take as long as at 0ec16ca0, in two runs each.
+`fsx` took nearly all of its 600 s in the run of 10ff6657, and 568 s in that of 5fcf6780. That limit was meant for hangs, so it is now [judged by its progress](test-changes.md#chance-failures).
+
+Of the 43 stories that parity changed, 38, and `many-merged-directories-stop-the-link`, then held 15 times each beside a build. The whole runs and their author played each about five times more.
+
+Three stories showed in a partial run at a load of 300 to 700, and held in the whole runs. `root-deleting-attributes-wedges-node` had met [a real bug](bugs/root-deleting-attributes-wedges-node.md).
+`merging-large-folders-stalls-sites` judges a wait. `removal-after-full-disk-drops-history` races: it must cut a node off in the 0.8 s before that becomes a voter again. **That race is not mended.**
+
+`make release-check` and `make demo` passed at e462ffc9, in that fresh clone.

@@ -1,7 +1,7 @@
 # What the fault tests excuse or avoid
 
 A review of 0e48e28 listed fifteen places where a fault test looks away. This is an independent reading of each, by somebody who has written none of the fixes.
-An excuse is **gone**, or **allowed** by [the promise](../docs/promises.md), or it **hides** a bug, or it is **stale**: its bug is fixed, and it would now hide that bug's return.
+An excuse is **gone**, or **allowed** by [the promise](../tests/promises.md), or it **hides** a bug, or it is **stale**: its bug is fixed, and it would now hide that bug's return.
 A **gap** is a fault that is not tried. Reading shows what a check would pass, and not that Hawser does it.
 
 ## The checker (`crates/check/src`)

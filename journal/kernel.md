@@ -31,7 +31,7 @@ Ends `syncfs-saves-nothing`.
 
 ## Refusing a machine
 
-`serve` finds four risks, and starts only if each has been accepted by name. The kernel's come from the mount's handshake. The gate tries out its own powers, since it has those
+`serve` finds five risks, and starts only if each has been accepted by name. The kernel's come from the mount's handshake. The gate tries out its own powers, since it has those
 with which the node was started. If it fails to guard the mount later, the node stops, where it used to log a warning.
 
 A lone node is refused too. It loses a `sync`, shows a refused write, and without `CAP_SYS_PTRACE` appends a write that has `RWF_NOAPPEND`. And a neighbour can join it at any time.
@@ -54,8 +54,8 @@ This ends K36, the rest of K52, and the parts of K37, K50 and `hidden-append-by-
 | Has it mapped the file for writing? | Not until a page is written back | **No**: other nodes learn of the mapping late. `hidden-programs` |
 | Which size has the kernel, before 6.6? | The file's | **No.** `mixed-reads` |
 
-A caller from outside the node's PID namespace is hidden from a node that has every power. That is not refused: nothing at the start tells a container whose programs are all inside
-from one whose mount the host will use. Refusing each open by such a caller would be exact, and was not built, since it ends every use of such a mount to spare a few rare calls.
+A caller from outside the node's PID namespace is hidden from a node that has every power. Nothing at the start tells a container whose programs are all inside
+from one whose mount the host will use, so both have the risk `outside-programs`. Refusing each open by such a caller would be exact, and was not built, since it ends every use of such a mount to spare a few rare calls.
 
 ## A copy that cannot be made again
 
@@ -88,7 +88,7 @@ While the kernel has pages, the node tells the gate every 50 ms of which files. 
 That message makes the kernel discard answers that are on their way, which once [lost a line](bugs/paused-node-overwrites-saved-line.md). But each answer with a size now follows a refresh, and root can always make one.
 So files that are open for writing are dropped too, also by a node that is cut off. `paused-node-keeps-its-pages` has both.
 
-This narrows `paused-node-maps-old-version`, and does not end it. The sentry can be late. It stops at a file's first dirty page, which only the node can take. A node that dies is not paused first, so its descriptor is gone.
+This narrows `paused-node-maps-old-version`, and does not end it. The sentry can be late. [Changed pages and dead nodes](hooks.md#mappings) came later.
 
 ## What no file system in user space can do
 
@@ -97,8 +97,7 @@ Each argument is for FUSE as it is. A kernel module, or a BPF program in the sec
 - **`RWF_APPEND` through `io_uring`.** A file has 0 bytes. In one history a program appends a record by the flag, and in the other it writes it at offset 0. Another node then saves a record of its own.
   The two requests [are the same in every byte](bugs/hidden-append-by-flag-is-misplaced.md), and the thread is in no call that has the flag. The first must move, and the second must not.
   To refuse both would refuse every `io_uring` write at a file's end. So the node keeps both versions, and lists the conflict.
-- **`splice` through `io_uring`.** The gate is told of it as it is of a plain read, and a registered file has no descriptor on which to set `O_DIRECT`. To refuse it is to refuse all reads through a ring.
-  The cure is the kernel's: a patch of May 2026 has `splice` bypass the cache for handles like ours. Setting the flag on all of the process's descriptors would cover some programs on older kernels, and was not built.
+- **`splice` through `io_uring`** was thought to be one, since the gate is told of it as of a plain read. That was wrong: [it can be refused](hooks.md#copies-k37).
 - **A lock on a directory.** FUSE has no `flock` for directories, and `fanotify` no event for it. In one history a program opens a directory and syncs it. In the other it opens it and calls `flock` with `LOCK_NB`.
   The node sees the same open, and nothing more before the kernel has answered. If another node has the directory open and is silent, the first history must not wait (P12), and the second must
   be refused exactly if that node has the lock, which only it knows. Letting [every open wait](bugs/programs-directory-lock-holds-on-one-node.md), or failing every `LOCK_NB` on a free lock, only moves the broken promise.
@@ -106,3 +105,31 @@ Each argument is for FUSE as it is. A kernel module, or a BPF program in the sec
   When that machine resumes, a program's next instruction can be a load from a page that is mapped, before any other code has run. Only refusing `mmap` would prevent it, and with it every program that runs from the mount.
 - **A kernel that sends no `syncfs`.** A program that writes and syncs, and one that only writes, make the same requests. To be right for the first, the node must save each write of the second before it returns.
   That is possible, so this is a choice and not a limit: such a kernel is refused.
+
+## The exact rules in 0.3.0
+
+This is the long form of what [the manual](../docs/kernel.md) says, with the thresholds and rare cases that it leaves out.
+
+- A `read` that meets a truncation waits for it, on a node that may look at the reader in `/proc`.
+- The kernel would answer `sendfile`, `splice` and `copy_file_range` by itself, so reads first stop at the gate, also on a site of one node.
+  - The gate sets `O_DIRECT` on the descriptor that they read, which keeps them from the kernel's pages. It stays set, and needs no alignment.
+  - A `splice` through `io_uring` names no descriptor to the gate, so it fails with `EPERM`. Read through the ring instead.
+  - From outside the node's PID namespace they can send zeros while the file changes its size. That is the risk `outside-programs`.
+  - They wait as a `read` does, but only a fatal signal ends that wait. A read that is under way when its node dies may fail with `EPERM`.
+  - A `copy_file_range` that has met a file's old end is made again, for which the gate traces its thread for a moment. That works only on x86-64, and not under a debugger. Otherwise it fails with `EPERM`, and the next call is right.
+  - A read breaks a write lease (`F_SETLEASE`), also its holder's own, and waits until that is given up, or for 45 s. If 256 are waiting so on a node, further ones fail with `EPERM`. So leave Samba's `kernel oplocks` off.
+- When a node stops or dies, the gate drops the pages of its files, and a mapping then gives `SIGBUS`. Programs and libraries that nobody has open keep the pages that they have, as when their files are replaced, unless the node stood still before it ended. If the gate is paused or killed too, the mount fails its calls within 5 s.
+- A node that is cut off drops its pages, and the gate drops those of one that has stood still for 0.15 s, so that reads of them wait. Each changed page takes a thread until the node answers, so with several hundred some pages stay. So does one that is being written back.
+- For `RWF_APPEND` the node must read the call's arguments in `/proc`. Where it cannot, as also through `io_uring`, open with `O_APPEND`. With `O_DSYNC`, a node that dies in such a call of more than 256 pages or parts can leave the first of them in the file.
+- A `flock` on a directory holds across the site if a shell or the `flock` command has opened it, and otherwise on one node only. Its waiters are in no order. If it is lost, its script is stopped until it closes the directory.
+  That open, and the start of a later `flock` on its descriptor, wait up to 0.6 s for another node's lock, and 3 s for a silent node.
+  The node notices that start only if it was started as root, and the script runs the `flock` that is first on the node's `PATH`. Otherwise use `flock -w 5`, not `-n`.
+- A process whose working directory another node or site moves stays in that directory, and `..` follows within moments; `getcwd` may fail. It gets `ESTALE`:
+  - until it enters the directory again, if the node's own user may not look into the new place;
+  - until they pause, if calls on its node keep the old parent busy for over 5 s;
+  - until it enters again, if a `rename` or `rmdir` on its node finds, twice running, a directory that is then moved away before the call takes effect, and the second was this one.
+- If another node or site replaces a file between a call's lookup and its effect, the call goes to the new version. If that has another owner, mode or access list, or does not let the caller in,
+  or is a symbolic link that is another user's or leads out of the directory, the kernel makes the call again, once. Only if that happens twice running does it fail with `ESTALE`, having changed nothing.
+- With `--case-insensitive`, Linux would skip a `rename` that changes only the case, so the node reads the call's arguments in `/proc`. Where it may not, go by way of another name. [Samba](../docs/windows.md) needs neither.
+  `getcwd` gives the true spelling. It may give another for a moment after a `rename` by that one has failed, after a `rename` beneath another spelling, or after a lookup by a process that the node may not look at.
+- Programs would make an append again, so only a signal that kills ends one that was already being saved when the site fell silent, unless its process is hidden from the node.

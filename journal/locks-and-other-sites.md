@@ -142,3 +142,26 @@ About one seed with locks in 6,000 failed after that, none with lost bytes. [The
 - When a half-written database is copied in with its journal, another site may land the one before the other, and read it wrongly until that comes. It writes nothing then.
 - If a locked file is deleted elsewhere and the retention passes, a later save to it goes to `Recovered/`.
 - If the database's name was already contested, a reader's recovery claims it like any save there.
+
+## The exact rules in 0.3.0
+
+This is the long form of what [the manual](../docs/sqlite.md) says of SQLite, with the rare cases that it leaves out.
+
+- A connection that has lost its lock fails its queries too, rather than answer from an old state. In WAL mode so do all that share its index.
+- A connection that has been refused the write lock three times in quick succession is refused most of its next read locks too, while another has the write lock.
+  That keeps its retries cheap. If it then only wants to read, its busy handler gets it through within eight tries.
+- [Nothing is swapped under a lock](../docs/semantics.md#locks-and-other-sites), and that covers `NAME-wal`, `NAME-shm` and `NAME-journal`. A file that was renamed over any of these stays under its old name meanwhile.
+  When directories merge, a locked database that becomes a copy takes them along. A locked file that is itself called `NAME-wal` keeps that name if `NAME` had no log.
+- Its journal and log stay at the site while it is in use. Its index, `NAME-shm`, stays in the memory of the node that uses it, and shows as empty on the others.
+  Other sites get the database alone, and always whole: after each transaction,
+  or in WAL mode every few seconds with the log's commits copied in.
+- A connection whose version was replaced while it had no lock cannot use the log or journal beside the name. Its commits fail, and so do its queries once that log has commits. Its checkpoints are busy.
+  Close it: while it has a lock, its process's other connections to that name fail likewise.
+- If the last program leaves a log or a hot journal behind, because it or its node died or it could only read, the site recovers the database and removes
+  them, as the next program would have. A log beside any database but the one that its writer had locked is left alone.
+- So is the journal of a transaction over several databases, unless its super-journal, `NAME-mj…`, is in the tree. Only the writer's machine can tell whether that was committed.
+  Query the database there; until then it is busy at other sites. If that machine is gone, delete the journal to take the database as it is.
+- A database that is deleted while it is open has all its commits in the history. On a full disk they stay in its log, and `hawser restore` brings back both.
+  If the program's node is silent, the delete waits until that has lost its locks.
+- Files that are copied into the tree, or left alone like that, reach other sites as they are, and [in the order of their copying](../docs/conflicts.md#units). A reader there then recovers the
+  database, which makes a version of its own. If the writer has gone on meanwhile, the writer's version keeps the name and the reader's is a copy.

@@ -22,6 +22,8 @@ It has no majority to seal drafts with, so it runs a cold start and the sealing 
 
 - A node that crashed with entries which it had not applied durably is no rival, and Raft overwrites them. Nothing tells it whether they had been confirmed. That is the rest of K15.
   Delivering every overwritten entry would end it, but would also bring back unconfirmed changes after each ordinary blackout. So this part is open, and not inherent.
+  It could be narrowed: only a start on trust, without this node, can overwrite what was confirmed. Such a start would log whom it left out, and a node that is named there would apply its
+  whole log before Raft truncates it, and so become a rival. That is not built. It needs the next item mended first, or each such blackout could leave a node waiting for an administrator.
 - A database that was in use stays in a draft until a file system has cleared up after it. Such a node keeps everything and waits for `recover` or `reset`, where it used to catch up.
   That is from reading. Sealing the database and its log as they are would let that log meet another version of the database.
 
@@ -53,7 +55,7 @@ A restored site that cannot wait seals a new file again, under a new id. If the 
 | Delete the repeat | Somebody who saw both names may have deleted the other, and then neither is left |
 | **Move it to the original's place** (taken) | Ordinary operations, at any level. Equal bytes show as one file, and others as a listed conflict. At worst the file outlives a delete, under the name that was deleted |
 
-It ends `restored-site-repeats-renamed-file`. [A file that was renamed and then deleted](bugs/restored-site-repeats-file-renamed-and-deleted.md) is still open, and only the first option would end that.
+It ends `restored-site-repeats-renamed-file`. [A file that was renamed and then deleted](bugs/restored-site-repeats-file-renamed-and-deleted.md) was thought to need the first option. It needed only the second, and a delete that says whether its author saw both.
 
 ## Smaller changes
 
@@ -61,8 +63,8 @@ It ends `restored-site-repeats-renamed-file`. [A file that was renamed and then 
 - A delivery heeds the pauses and caps that the receiver knows of. The sender's own are stale, and it could never hear of their end. Budgets and `--wait` are not heeded: the ledgers are at two gateways that see nothing of a delivery,
   and bytes go before their entries, so one file that waits would hold up all. Refusing any link that has a budget would strand most vessels' saves.
 
-- While a site rejoins, a file's state is `unknown`. A handover still leaves deleted files' bytes to a later `wait --committed`, so a file that is revived meanwhile is tentative again.
-  That has the same root as [a full primary's](bugs/simulated-commit-is-taken-back-on-full-primary.md).
+- While a site rejoins, a file's state is `unknown`. A handover still leaves deleted files' bytes to a later `wait --committed`, so a file that is revived meanwhile waits for them.
+  That has the same root and the same mend as [a full primary's](bugs/simulated-commit-is-taken-back-on-full-primary.md).
 
 ## What no system can do
 
@@ -142,6 +144,6 @@ The change then meets the first as another site's would. If the file was changed
 The site takes all that back once it has heard of the first, and has the newer bytes. A site that still lacks those may show a new file in neither version until they come. These stay:
 
 - A repeat that anybody has changed or kept, or any at all if a save has been lost.
-- A new file that has since been renamed. It follows to the new name, as a conflict copy if the bytes differ. It stays where it is if the file has been deleted since, or its older bytes would come within more people's reach.
+- A new file that has since been renamed. It follows to the new name, as a conflict copy if the bytes differ. It stays where it is if somebody who saw both has deleted the file since, or its older bytes would come within more people's reach.
 - A backup that a program was just making.
 - The rename of a file that has since been saved, or moved on to another directory.

@@ -25,7 +25,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K7 | A full disk gives up protected versions | Fixed | `filler-erases-roots-new-version`. For the removal within 2 s, [the journal](history-guarantee.md#three-gaps-that-reading-found) has a fix and names no test |
 | K8 | A user's own new versions give way to that user | Open | No script |
 | K9 | A committed save goes with the primary's disks | Open | No script |
-| K10 | A lone node has one copy of unsent bytes | Open | No script |
+| K10 | A lone node has one copy of unsent bytes | Open | Narrowed: `bad-sector-loses-unsent-save`. [The rest](parity.md#what-is-left) |
 | K11 | A retired site confirms saves, and its rescue is partial | Open | No script |
 | K12 | Refused writes to a database stay in memory only | Open | No script |
 | K13 | `sync` may save nothing | Open | `syncfs-saves-nothing` |
@@ -52,7 +52,7 @@ So a fix that left no trace in those documents is missed. A name with hyphens is
 | K34 | A free directory lock is refused | Fixed | `free-directory-lock-is-refused`. Not for another copy of `flock`, as in a container |
 | K35 | A mapping misses a save | Open | `paused-node-maps-old-version`. No fix is possible for a paused machine. [The other cases are not shown to be so](#the-arguments-that-no-fix-is-possible) |
 | K36 | A read mixes versions before Linux 6.6 | Open | No script |
-| K37 | `sendfile` sends zeros or old bytes | Open | No script |
+| K37 | `sendfile` sends zeros or old bytes | Fixed | `ring-splices-zeros`, `unfit-machine-is-served`. The call, or the node's start, [is refused](hooks.md#copies-k37) |
 | K38 | Ordinary acts leave needless copies | Open | No script |
 | K39 | Two programs at one site make a needless copy | Fixed | `one-site-makes-needless-copy` |
 | K40 | Renumbering within 2 s passes for a save | Open | No script |

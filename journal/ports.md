@@ -30,3 +30,21 @@ Ends `service-cannot-use-low-ports`. The advice for K54 and K86 can now be follo
 The examples still use 7480 and 7400. A port that systemd holds is free while its socket unit is stopped, so low defaults look like the better cure.
 
 The binder has run with the unit's user and capabilities, but not under systemd's filter of system calls.
+
+## Ports from 1024 up
+
+Whoever takes the console's port while the node is down can leave a service worker in the administrator's browser, and that reads the next key (K54).
+
+| Option | |
+|---|---|
+| Refuse a high port | Stops every node that follows the last release's manual, and its monitoring too |
+| The service manager holds the port | Only under systemd, and free again while its socket unit is stopped |
+| A new loopback address for each key | Does not pass through `ssh -L` |
+| **A new name under `localhost` for each key** | Taken. What a browser keeps belongs to an origin, and nobody knows the new one before the node holds the port. [Its two addresses](console-key.md) are both held by now, and a tunnel works |
+
+The C library does not know such names everywhere, so a script calls `127.0.0.1`, where it keeps nothing. The test is `page-from-port-squatter-reads-next-key`, in Chromium. No other browser was tried.
+A proxy or another address keeps one origin, and still needs a low port.
+
+**The node's own port (K86) stays open.** A squatter learns nothing, and the node serves, raises an alarm and takes the port once it is free. But nobody can call it meanwhile, so one of several cannot follow its site.
+Calls inside a site could go both ways over the connections that it dials, as links between sites do. That is a change to `net`'s calls, and still fails if both ends are taken.
+A low port is a whole cure, and `serve --listen` moves a node to one. `init` and `join` could demand it, at the price of root for every trial.

@@ -67,10 +67,34 @@ its history. And a save on a forgotten file came back under `Recovered/` as 0600
 Wide runs found two more, each about once in 100,000 seeds. A file that was held back at its old place showed a newer version there, which had been saved in
 a home. And a save left out its guard because an earlier one covered it, while that one was tentative and ended up on another fork.
 
+## A barrier that falls and returns (K61)
+
+A thing goes on saying that it relies on a barrier which has fallen, so a mover lists that barrier too. If it then returned, no new guard was logged, and the move counted as having passed it.
+
+| Option | |
+|---|---|
+| Number each closing of a directory | Misses the same leak with no `chmod`: a folder is moved out of a home and back, or opened and then moved into one |
+| Take back every guard beneath, when a barrier falls | An operation for each directory and file there |
+| Put the number in the barrier's hash | Two homes of one user would no longer be one barrier, and old versions would be withheld needlessly |
+| **Log a lapse on the directory that loses a barrier, and count that barrier twice beneath it** | Chosen (`tree/src/shown/lapses.rs`). Guards and moves carry the second as one more barrier, so no rule changes |
+
+It costs one operation for each directory that loses a barrier, and one more guard for what is worked in afterwards. A mover who may enter, but has not heard of the lapse, is overruled like a stranger, with a record.
+A barrier that falls by a rejoin, or by the primary's undoing of a void entry, logs no lapse. Ends `folder-that-was-seen-open-stays-passable`.
+
+## A file that is open when it is moved (K61)
+
+A guard at each open would log an operation for a save that may never come. So the open only works out the guards that are lacking, and the save brings them along.
+They are logged if another site has moved the file or a folder above it meanwhile, past barriers that have stood ever since. Such a guard is like any that comes second, and takes the thing back.
+Ends `open-file-is-moved-out-of-closed-folder`. The simulator's programs do not bring guards along.
+
+A tester found two faults in that. A barrier that had fallen and returned counted as standing, so a save undid a move that had been made in plain sight meanwhile (`open-file-undoes-lawful-move`).
+And for up to 20 s before the save, the mover read the writes through the same node. That node now refuses him the open. A descriptor that he has from before, or from another node, reads on, as after any `chmod`.
+A second tester found that it also refused those whom the folder's access list admits, since a barrier is only a hash. The folder itself is now asked (`open-file-is-refused-to-listed-colleague`).
+Whoever may only enter it (mode 711), or is admitted by a Windows list, is still refused until the save or the close.
+
 ## What is left
 
 - Rights are checked where a call is made. If root gives Kari's file to Ola while Kari, at sea, writes to it, her save stands. But she [cannot open it up](bugs/former-owner-opens-new-owners-file.md).
 - A save on a version that the fleet has forgotten makes the file its saver's. The simulator found the owner's later `chmod 600` and save going to that saver too (seed 1830004794).
   So such a branch is marked as having an assumed owner, and a change of access by a site that still knows the real one gives it back.
-- If a directory is opened and then closed again in the same way, somebody who saw it open counts as having passed it.
-- A program that has a file or directory open goes on writing to it after a move that its user has not noticed, if nothing had been saved or moved there to guard it.
+- A program that stands in a directory goes on making files there after a move that its user has not noticed, if nothing had been saved or moved there to guard it. [That is open](bugs/shell-works-on-in-folder-moved-out.md).

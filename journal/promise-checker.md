@@ -3,7 +3,7 @@
 ## The problem
 
 The simulator and the fleet tests were written by people who knew the code, so they test what those people thought of. The
-checker was written from the brief, the design and the user documents alone. [docs/promises.md](../docs/promises.md) says what
+checker was written from the brief, the design and the user documents alone. [tests/promises.md](../tests/promises.md) says what
 it checks.
 
 ## The design
@@ -289,7 +289,7 @@ My wrong guess: the first two leaks both had a takeover, so I blamed the adoptio
 
 ### Excuses that were wider than their causes
 
-An independent reading found that several excuses, once earned, held for the rest of the run or for any outcome. [docs/promises.md](../docs/promises.md) has them as they are now.
+An independent reading found that several excuses, once earned, held for the rest of the run or for any outcome. [tests/promises.md](../tests/promises.md#what-a-check-lets-pass) has them as they are now.
 
 | The excuse | What it needs now |
 |---|---|
@@ -359,3 +359,44 @@ The simulator was a release build, without debug assertions.
 | 2710000000 | `NoLostSave`, `FreshReads` | The product. A backup had caught a database in WAL mode with 21 rows. After the restore that version took the name everywhere, and the one with 42 was a copy. Some thirty scripted runs gave only a needless copy. A reader that stayed open until the link was back gave the swap every time. The seed had no such reader, so its own way is not proven: f5c2d780 closes the likely one. |
 | 2710000000 | `NoRefusal` | The product, but not reproduced. The rename of a directory gave `ESTALE`, 1.7 s after a link came back with other sites' changes to that name. Either it lost two races running, which the manual admits and the checker does not, or it is [the bug with loans](bugs/racing-moves-confuse-the-kernel.md) that was mended since. |
 | Both of the checker's | `NoWaiting` | Very likely the machine. The eight waits that were printed, of eleven, were SQLite's, of 10 to 17 s. The median save took 0.3 to 1.5 s then, at all four sites alike. |
+
+## The last check
+
+The question: does the final code keep its promises in 50 new seeds of the checker and 30 of the audit, and how often do the three short seeds of `make test` fail?
+That takes about eight hours of eight quiet cores, so it needs twelve machines, each with one fleet at a time.
+
+By an auditor who had written none of the code. The builds were the tests' own, optimised and with debug assertions. Each fleet had eight cores, and saturated them, at loads of about 25.
+No run was repeated for its verdict. **At c42eb283, 37 of the 50 seeds from 3100000000 passed, so the campaign has failed.** The checker was that of 436e3252, and the simulator's part was not run here.
+They made 369,152 saves and 1,361,205 reads, under 2,589 faults. None broke `NoLostSave`, but seed 38 ended before its trees were read. The table gives each seed less 3100000000.
+
+| Seeds | Breaks | Whose fault | What the record shows |
+|---|---|---|---|
+| 7, 14, 18, 19, 29, 31, 34 | `NoWaiting` | The product, on saturated cores | Calls of SQLite took 10 to 18 s, nearly all with a rollback journal. Under this load a commit takes about as long as ten saves, and waits for its neighbours' too |
+| 38 | `NoEarlyCommit` | Not known | [`committed` before the primary showed it](bugs/commit-is-called-before-primary-shows-it.md) |
+| 38 | `Convergence` | Probably the checker | After forgetting, a bundle held only bytes, of files that its cut-off receiver had not heard of. `bundle apply` said so and exited with 1. The checker insists on 0, and gave the run up. Not mended |
+| 42 | `CommitIsFinal` | The product | [Old commits were tentative for a while](bugs/adopting-site-calls-old-commits-tentative.md) |
+| 15 | `ValidTree` | The product | After forgetting, a busy backup was restored. A save from 2 s before the backup, long replaced, ended in `Recovered/` |
+| 0 | `NoNeedlessConflict` | The product | An empty conflict copy of a database's journal, at a site where a commit had failed on a node that was cut off. Not traced further |
+| 23 | `NoNeedlessConflict` | The product | One listing at another site had a conflict copy of `plan.bak`. The final trees did not. Perhaps [kin to this](bugs/killed-sites-backup-rename-empties-name.md) |
+| 2 | `NoNeedlessConflict` | The checker | A node was paused for 11 s as it added to the ledger, and lost its lock. Its writes became a copy, as [the manual](../docs/semantics.md#locks) says. The checker knows that only of a node that died. Not mended |
+
+### A trial before it
+
+Twelve seeds from 2900000000 ran at 5fcf6780, and **five were cut short**: 2, 3, 4, 9 and 11. `hawser wait` now exits with 1 beside a missing version, and the finales' own waits had been overlooked. 436e3252 mends that.
+Seed 11 also had a copy of `plan.bak`. Seed 2 also had a call that failed as its fleet was being taken down.
+
+### The short seeds
+
+Each ran alone, with the options that `make test` gives it on 16 cores or more. **Of 46 runs, 10 failed.** Seven still do with the mended checker.
+
+| Build | Seed | Runs | Failed | Why |
+|---|---|---|---|---|
+| 5fcf6780 | 1 | 12 | 3 | Two empty copies, one `NoWaiting` |
+| | 2 | 12 | 1 | `NoWaiting` |
+| | 3 | 10 | 1 | [`damaged-history`](bugs/recovered-node-reports-damaged-history.md) |
+| c42eb283 | 1 | 4 | 2 | Two empty copies, one of them with `NoWaiting` |
+| | 2 | 4 | 3 | `NoWaiting` |
+| | 3 | 4 | 0 | |
+
+The empty copies were the checker's mistake. A busy backup had caught `> file` between its two closes, so the one copy that it may leave was empty. With 42e65991 all four records pass that check.
+The waits were of 10.6 to 13.5 s. All were SQLite's, but for one rename that began as its leader was killed. **So this test will fail now and then on a machine with few cores to spare.** Its limit is unchanged.

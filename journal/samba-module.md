@@ -9,7 +9,7 @@ Half saves got the real name, whole ones lost it, and share modes did not cross 
 |---|---|
 | Stock Samba, with no guesses | In a study, 26 of 42 Samba stories then showed a defect |
 | An SMB server in the node | No crate has Kerberos or access lists. Not built |
-| A module, with bytes on the mount and meaning on a socket | Taken. About 520 lines of C, with two `#if`s for 4.17 and 4.22 |
+| A module, with bytes on the mount and meaning on a socket | Taken. About 580 lines of C, with two `#if`s for 4.17 and 4.22 |
 
 ## Design
 
@@ -29,8 +29,27 @@ Half saves got the real name, whole ones lost it, and share modes did not cross 
   Samba's `notify_trigger` was not taken: it goes by path, which a moved folder outdates, and tells all processes, so one that is stuck would delay the others' clients.
 - **Searches.** Samba drops a match that differs in its Unicode form. The module knows a search by the directory's `dptr`, and says so. The mount used to guess that from the last `opendir`.
 
+## Streams
+
+Samba keeps a stream in an attribute. It removes them all when a file is overwritten, empties one when that is, and sets it anew for each write. Each of those was a save, so a drop left no streams, or half of one.
+
+| Option | Outcome |
+|---|---|
+| Save each change, and undo them at a drop | Other sites get the half meanwhile, and a dead node undoes nothing |
+| Make streams a part of the file's hold | A stream has no descriptor, and directories have streams too. It needs a new call, and leaves the bug below level 5 |
+| Save each write under a marked name, and swap at the close | Both values count toward the 128 KiB, so saves that fit today would fail (`streams-copy-empties-another-stream`) |
+| Stage on the node, and save the half under a marked name only if it is dropped or 20 s old | Taken: `fs/src/samba/rewrites.rs` |
+
+- `streams_xattr` answers a stream's flush itself, and passes on no close. So the module registers four hooks under a second name, and puts them above it when a client connects. The share's settings stay as they are.
+- A write fails for whatever would fail its close: the bound, a full disk, a lost lock, or a file that is gone. A value that another site has set meanwhile becomes a copy.
+- Staging alone would have made a new mixture, since the rest of a broken rewrite would go into the old stream. So a rewrite has a note, as a file's has, and the rest is refused.
+- A new stream, a patch, and what follows a flush are saved write by write, as on any server. They replace nothing that a drop could bring back whole.
+
+Still not as on one server: a resumed file keeps its old streams. A stream that was closed during a dropped overwrite stays with the old bytes, since it is a save. Old streams count toward the bound until the overwrite is finished, and a half that does not fit beside them is only logged.
+
 ## What failed
 
+- Expecting the word on a stream's close below `streams_xattr`. It never came, so every rewrite counted as dropped, and the older stories of streams did not notice.
 - `fsp_flags.closing` as the sign of a client's close. SMB 1 does not set it, so every rewrite became a copy, and it does set it for a logoff.
 - Taking a write at offset 0 for a new beginning. A save that writes its header last then put that on the old version.
 - Waiting for a stream's own close, which `streams_xattr` does not pass on. A file that was made for its stream counted as unfinished, and went. smbtorture's `smb2.streams` found that. Such a file is now finished at once.
@@ -66,7 +85,7 @@ A tester then found these in the module's first version. All but the last two we
 | `smbd` crashed if its client left during a deferred open | A link that has hung up is not asked for its user | `smbd-crashes-when-waiting-client-leaves` |
 | A read of the client's own half counted as one of the old version | It counts only if no save of that client's is under way | `rest-mixes-after-client-has-read-its-half` |
 | A note stayed under a file's first name | It follows its client's rename | `rest-mixes-after-rename-of-open-file` |
-| A flush neither doubted a new length nor ended the note | It does both, as a close does. An unlock doubts too | `flush-gives-old-version-the-new-length`, `flushed-log-refuses-lines-after-nodes-death` |
+| A flush neither doubted a new length nor ended the note | It does both, as a close does | `flush-gives-old-version-the-new-length`, `flushed-log-refuses-lines-after-nodes-death` |
 | A new file's header counted as a new beginning | It is refused | `header-of-broken-new-file-stands-alone` |
 | A repeated write at the old version's end counted as an append | It is refused | `repeated-write-lands-at-old-versions-end` |
 | The rest or the header of a lost append was accepted | Appends have notes, and only a write at the end may follow a lost one | `rest-of-lost-append-follows-a-hole` |
@@ -79,6 +98,7 @@ A client writes a record, perhaps unlocks it, and loses its connection. Another 
 A shared database's user who is switched off after a finished change sends the same requests as one who had a second record to write. The first needs the record to stay, since others have built on it
 (`departed-samba-writers-records-go-to-a-copy`, `samba-client-that-leaves-loses-unlocked-records`). The second needs it to go. It stays, as on any server, and the history has the version before.
 A client that has emptied the file, or works its way through it from the start, is set aside whoever else has it open.
+This [holds only in part](verdicts.md#single-records-through-smb).
 
 ## What is left
 
@@ -86,3 +106,37 @@ A client that has emptied the file, or works its way through it from the start, 
 - A process that serves one share with the module and one without can still change attributes through the second.
 - No story has two users on one connection.
 - An administrator's close is untried on 4.22, where `net rpc file close` failed in the lab.
+
+## The exact rules in 0.3.0
+
+This is the long form of what [the manual](../docs/windows.md) says, with the thresholds and rare cases that it leaves out.
+
+- **A client that goes without closing its file has not finished it**, whether it loses its connection or logs off, or Samba is stopped. What it wrote since its last flush fares
+  [as if the node had stopped](../docs/semantics.md#files-that-stay-open): half a rewrite becomes a conflict copy. So it does if an administrator closes the file.
+  Single records that it has changed stay if another writer may have read them or has changed records beside them, or if it gave up a lock after its last write.
+- **A client that comes back and writes the rest** gets a file with all its writes, through any node, and any old version becomes a conflict copy too.
+  If the half was lost with a node, or a write at the very start or end may be either the rest or a change to the old version, the write fails. That lasts until it reads the file,
+  empties it or writes all of it, or for a week. A client is the same if its account is, and its machine or its address.
+- **"In use by another user" holds across a site**, for files, folders and streams. An open through another node is refused whenever one server would refuse it, after about a second.
+  So is a second open that may write or delete the same file, whatever both share, or one whose delete waits for its last close. While a node that serves Samba is silent, such an open waits for about 10 s, and the workstation's other requests go on.
+  Below [level 5](../docs/upgrades.md), any open keeps other nodes' writers out, and none keeps their readers out.
+- **Between sites it holds only for [guarded files](../docs/conflicts.md#files-in-use)**, and only while the sites are connected. When another site's version arrives, a program that
+  has the file open keeps the old one, and another program may open the new one.
+  If its file or folder has been moved other than through this server, a rename through its handle fails, and a delete takes nothing.
+- **Changes are credited to the user who made them**, also those for which Samba becomes root.
+- **A drawing that was open all along** keeps the unseen version as a copy. To Hawser one client machine is one program. It has seen a
+  version once it has read most of it, unless it had the older one open at that moment. If a program has closed its file, a preview or a virus scanner
+  looks like a reload. So where a machine has read an earlier version too, its save leaves [a lasting record](../docs/conflicts.md#unread-work) of the one that it replaces.
+  A new connection, also to another node, starts from what its account last read or saved, on any machine. That is no proof either, and leaves a record
+  where it leaves no copy. So give each person an account of their own.
+  While it has the older one open, its delete is for that one, and leaves a version that has arrived since.
+
+- With `smbclient`, `allinfo FILE` lists the times of Previous Versions, which come by way of `shadow_copy2`, and `get @GMT-2027.01.04-10.30.00/FILE` fetches one.
+- Finding a short name reads the directory. A byte that is not UTF-8 shows as one of U+F080 to U+F0FF, and one of those characters as three. Such files can be opened, renamed and deleted.
+- Everything under a directory that a user may not read answers "access denied", whether it exists or not, and changes in it are not announced to that user.
+- After a failover the new server knows which versions each user had read, up to a moment before. The address stays where it is when the first node returns. While a node is down, its Samba refuses clients rather than show an empty share.
+
+A file's streams share 128 KiB with
+its other extended attributes, and one may have 64 KiB. A write to a stream of a version that has been replaced goes to the new one, if that has the same rights, and fails otherwise.
+A stream that is emptied, or goes because its file is overwritten, stays for other nodes and sites until the client flushes or closes. If the client goes first, the old stream stays, and what it wrote is in the stream `NAME (unfinished)`.
+That client's writes to the stream then fail until it empties it, or for a week. If the file or its folder is opened up meanwhile, the old stream goes at once, so that nobody new reads it.

@@ -755,8 +755,21 @@ The verdicts are by a developer who wrote none of these changes.
 | `missing-save-comes-back-from-old-disk`, `recovered-site-holds-up-every-wait`, the retirement in `succession.rs`, the audit's finale of a missing version | While the save is missing, `wait` had to succeed. Now `wait --allow-missing` must, and plain `wait` must exit 1 and name the file | Stricter, by a tester's reading. The audit's finale took any message with the file's name, whatever the status. It now demands status 1 and the refusal |
 | `damaged-save-at-primary-blocks-waits`, `damaged-save-at-primary-heals`, `damaged-unsent-save-blocks-fleet`, `recover-without-the-bytes-holds-up-the-fleet`, `removed-learner-leaves-unreadable-file`, `removing-a-silent-node-drops-only-copy`, `missing-fork-leaves-no-version`, `backup-fails-for-ever-after-lost-save`, `backup-leaves-out-missing-save-in-silence`, `bad-sector-hides-whole-of-last-save`, `mirror-brings-lost-file-back-in-the-open`, `mirror-takes-dismissed-loss-for-delete`, `mirror-takes-lost-file-for-deleted`, `lost-bytes-of-shown-version-block-fleet`, `backup-of-running-node-commits-missing-bytes`, `backup-restored-in-place-commits-missing-bytes`, `wait-after-restore-in-place-returns-early`, and the audit's settling | Waits after the loss get `--allow-missing`, which is exactly what `wait` did before | As strict: the flag changes only the status that follows a finished wait. `damaged-save-at-primary-heals` has lost it again where the bytes can be had |
 | `Lab::settle` | It takes a wait that fails only for missing versions as done, as before | As strict. That message comes only after all else has been waited for, and the digests are still compared |
+| The waits in the checker's finales and takeovers | They were overlooked, so 5 of 12 new seeds were cut short after a site had lost its disks. They get `--allow-missing`, which waits for all that `wait` did before. A version that may not be missing still breaks `NoLostSave`, as `a_note_is_safe_once_the_fleet_has_settled` shows | Accepted, by a reader. They wait for what they did when they were written, and the final trees are judged as before |
 | `restore-since-goes-by-arrival` | Only the setup. It stepped the clock and restarted the node, to stand for two hours that pass. A node now remembers a step until the next boot, so the story removes that memory too | As strict: the steps that are judged and their verdicts are the same |
 | `damage-beyond-a-thousand-files-blocks-waits` | Its wait could no longer succeed, so only its second check could pass it. The wait gets `--allow-missing` | Stricter, by a reader: the wait counts again, as it did before `wait` named missing versions. Files that stay incoming still make it time out |
+
+## Halves of streams, and of scripts' output
+
+| Test | Change | Verdict |
+|---|---|---|
+| `samba-socket-trusts-its-callers`, and the unit test in `samba/wire.rs` | The protocol is now 2 and has a twelfth verb. They greet with 2, and take 1 for the other protocol and 13 for an unknown verb | Accepted, by a developer who did not write it. Each still tries one protocol and one verb that the node does not know, and demands the same refusals |
+| The simulator's `unfinished` tests | A silence may no longer log a close that need not have been the last. Their program writes at offsets, so its saves are now patches, as the mount's are. As appends they made the file a log | Accepted, by the same. The log is now checked against fewer versions that count as finished, which is stricter. The mount labels such writes as patches too. Saves of logs are no longer among these sequences, and were so only by mistake |
+| `marked-file-stays-behind-after-move` | It also demands that the marked file is in the new folder at both sites, and goes when the file is finished | Stricter, by the same: the old check stands, and two are added |
+| `samba-client-that-leaves-finishes-nothing` | It demanded that half a change keeps the name beside a colleague who has only opened the file, which [a verdict](verdicts.md#single-records-through-smb) calls a wrong answer. The same steps must now leave the old version and a copy with the half. A further file, whose record the colleague has read, has the old check | Accepted, by a reader. A wrong answer is traded for a listed copy, the steps are the same, and the old check stands where the record was read |
+| `marked-file-stays-open-after-another-sites-chmod` | It was a known failure. A marked file is now its owner's alone, so the other user no longer reads it first, and the owner must. The control is gone | **Refused as written**, by a reader: the check of the real file, after the `chmod` has arrived, had been dropped. Accepted with 83e76fe9, which puts it back |
+| `idle-writer-lets-half-a-change-stay` | It was a known failure. It waits up to 30 s for the old version, and not 5 s, and also demands that a record which was read stays | Accepted, by a reader. The half would stay for good, and no speed is promised. So is the line in the limits: such a client sends the same requests either way |
+| `closed-file-of-dead-node-still-travels` | If the kill came a second or more after the close, the save may be a copy | Accepted, by a reader. The manual promises the name only within that second, and the new bytes are still demanded at both sites |
 
 ## The simulator's turns
 
@@ -771,8 +784,95 @@ The verdicts are by a developer who wrote none of these changes.
 
 The refused point is mended as the reader asked: a ledger's failed `close` explains no copy, and a test accuses one.
 
+## Chance failures
+
+| Test | Change | Verdict |
+|---|---|---|
+| The checker's `NoWaiting`, in WAL mode | It accused any wait of 21 s, while the manual allows 17 s for each turn and `long-first-turn-uses-up-the-wait` demands a wait of 25 s. The 21 s now begin afresh when the record proves that one neighbour's turn passed to another's: for at most 17 s of that turn, and once at a site of three. Behind one turn nothing has changed. Four new tests have both sides of each bound | Accepted, by a reader. The old check accused what the manual and a story demand. It is looser only for that wait, needs a proven handover, has a cap, and four tests accuse beyond it |
+| The checker's wait for its clients | "A client's call has not returned after 30s" also accused a row of 40 commits that all returned. Bookkeepers now have the 180 s that they have in a finale. `NoWaiting` judges each of their calls, returned or not | Accepted, by a reader. The 30 s were meant for one call. Each call keeps its limit, and a hang still fails |
+| The checker's last chance | A hoard's cut outlasts the deadline, and a takeover "never succeeded" while the checker itself still cut the heir off. The 75 s now count from the end of that cut. The hoarder has its 180 s, as before | Accepted, by a reader. No fleet can recover while the checker cuts it, and the 75 s are the same |
+| `readers_at_both_sites_…`, and its twin | The wait for 15 commits was a second reader, and two that always overlap keep the new version out, as the manual says. For 10 s all is as before. After that both pause together for 150 ms between tries. The limit and the checks are unchanged | Accepted, by a reader. It demanded a swap under locks that never lapsed. The readers' load is a little lighter after 10 s, and no assertion has changed |
+| `many-merged-directories-stop-the-link` | Its session has a greater weight with the scheduler. Its work and limits are unchanged | Accepted, by a reader. It gets no more than on an idle machine, though the stories beside it get less. Where the weight may not be raised, it is played as before |
+| `fsx_passes_100_000_operations`, and the runner's limit on silence | The 600 s that every script has, to catch a hang, judged the speed of its 100,000 calls: they took 568 s in a whole run. The calls, seed and verdict are the same. It now fails after a minute without a read or a write, and a test program may go 20 minutes without a verdict, as on small machines | Accepted, by the auditor. The calls and their verdict are the same, and a hang is caught sooner. It is **not as strict** on speed, which it no longer bounds below 20 minutes. Any other stuck program still fails, ten minutes later |
+| `marked-file-stays-open-after-another-sites-chmod` | The check that its reader put back used a `wait`, which by design lasts while the file is open. It now waits for the refusal itself, and judges again after the close | Accepted, by the auditor. The refusal is still demanded while the file is open, within 60 s, and now also after the close |
+| The checker's `NoNeedlessConflict`, for a save that has outlived a delete | A neighbour's save that was under way outlives a delete, but the check allowed that only if that very version remained. In short seed 2 its author read it again 17 s later, and saved a successor. A version made from it now counts too. A new test accuses a delete on the same node, an earlier save's, and a later delete | Accepted with the bound in the next row, by the auditor. The record was innocent, and holds when it is judged again. As written, a save that returned late also excused a delete that came after its successor |
+| The same | An older version counts only if the delete had begun before its successor was made. A new test, which the row above fails, accuses the late save's case | Only stricter than the row above, and it excuses nothing new. Written by that row's reader |
+| The checker's `WholeVersions`, for the copy that a busy backup leaves | That copy must hold the draft, and `NoNeedlessConflict` demands so. In short seed 1 the backup caught `> file` between its two closes, so the draft was empty, and this check accused it. A conflict copy may now be empty if such a save was under way during a backup that has been restored. A new test accuses a save that had ended, and one that empties nothing | Accepted, by a reader. It lets more pass, but only the copy that was already allowed, for one pattern, and only if a restored backup caught that very call. No check for a loss changes |
+
+## A broken rewrite's copy
+
 | Test | Change | Verdict |
 |---|---|---|
 | The checker's count of a moved file's versions | A stop broke a rewrite off, a mover deleted the copy, and seed 3 failed because the file itself stayed. Each broken rewrite now explains one conflict copy, which is deleted or stays apart from its file. A new test accuses both after a finished rewrite | **Refused on one point**, by a reader. The old count was wrong, since the copy is another file (rule 2), and the check for a loss is untouched. But one broken rewrite is spent twice: it excuses a copy's delete in `deleted`, and also a copy that stays in `count`. So at one site, a copy whose delete was acknowledged may come back unaccused, beside its file or after both were deleted. That is a wrong answer, which the old count accused. Acceptable once the excused deletes and the excused copies together number at most the broken rewrites (a delete that a concurrent change may undo aside), and a test accuses both stories |
 
 That point is mended as the reader asked: at one site a broken rewrite explains a deleted copy or a remaining one, never both. A test accuses both stories.
+
+## Databases' logs
+
+None applies to a file without a log's note, which only the seeds from 2^55 make.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's `Posix` | It does not see a note, and lets the call that makes one move that log | Accepted, by a reader. No program sees notes, only that one inode may move, and `Reference` still says where to and compares the note |
+| Its `Reference` and `Records` | A log with a note is named after its version, and has no record of its own while it lies beside that | Accepted, by a reader. The rule changed in both, and the comparison is still exact |
+| Its contents | A text that ends in `#` has 512 bytes | Accepted, by a reader. No other seed draws one |
+| Its `Posix` | A stale editor that displaces a database may move the logs that name it, to the name beside that copy and no other | Accepted, by a reader. Only a log that names the displaced bytes may move, and `Reference` still says where to |
+| Its `NoLostSave` | To delete one version's log is no choice of another version's. A save that nobody deleted must still stay | **Refused as written**, by a reader. It left out every copy with a note, also a rival log of the same version, which is a true side of a conflict. Accepted with fab84a44, which counts that one again. The same reader had suggested its form |
+| Its `LateBytes`, in an adoption | A log that is still shown, under a conflict name, may leave its name before a rival has landed | Accepted, by a reader. The same version must still be shown, and a log must not lie beside another database |
+| `database-loses-its-name-before-its-log-is-copied` | It demanded a guess that loses rows in `log-joins-a-conflict-copy-that-was-just-copied-in`. The story is the same. Now the log must be listed and change neither side, and the old verdict must hold once it is moved beside the copy. That trades a loss for a listed copy | Accepted as a trade, by the auditor. By itself it is **not as strict**, but the old story and verdict stand, as the known failure `conflict-copy-lacks-log-that-was-copied-late`, and the README lists that |
+
+## The console's address
+
+| Test | Change | Verdict |
+|---|---|---|
+| `tools/e2e/tests/browser.py` | It makes two kinds of request without the browser. They go to `127.0.0.1`, as before, though the printed address has a name under `localhost` | As strict, by a reader: they reach the same socket with the same headers as before, the browser opens the printed address, and no assertion has changed |
+
+## The risk `outside-programs`
+
+| Test | Change | Verdict |
+|---|---|---|
+| The lab, `lib.sh`, `run-tests`, `older-kernel-reads-zeros` | They accept the new risk too, since each story has process ids of its own. No check has changed | Accepted, by a reader. A story's programs share its node's process ids, so none meets the risk |
+| `unfit-machine-is-served` | It also demands that a node in a PID namespace is refused. Its other starts accept that risk if the story has such a namespace | Stricter, by a reader. That refusal to start is what takes copies from outside the namespace off the known issues. Whoever accepts the risk can still get zeros |
+
+## The gate
+
+| Test | Change | Verdict |
+|---|---|---|
+| `dead-node-maps-closed-file` | It no longer demands that a running program outlives its node. A unit test checks which files keep their pages | Accepted, by a reader. That depends on timing, as the manual says, and is no loss or wrong answer. No story shows it now |
+| `ring-splices-zeros` | The race of 15 s is gone. Each of four ways must be refused or leave the cache unused, and a read through the ring must work. It holds unplayed on a kernel that has the risk `mixed-reads` | Accepted, by a reader. A wrong answer is traded for a refusal, and zeros can come only from the cache |
+
+## Rights and clocks
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's reference, and one literal in `stalls.rs` | It learns `Lapse`, `InLayer`, a guard's `is_open` and the two limits on set-id bits | Accepted, by a reader: for histories without those it gives what it gave. It shares `limit_for` and `limit_for_new_group` with the program, so only the stories in `privileges.rs` judge those two |
+| `open-file-is-moved-out-of-closed-folder`, `folder-that-was-seen-open-stays-passable` | The first also judges reads before the save. In both, an unreadable file no longer hides a match in another | Stricter, by a reader |
+| `restore-since-ignores-other-sites-clock` | It waits until the other site has been heard, before the stop and after the boot. The limits now say that a witness must be heard | Accepted, by a reader. Until then a node cannot tell a step from a longer outage. A restore straight after the boot is no longer judged |
+| `restore-since-ignores-former-leaders-witness` (61d4b015) | Its first draft killed the site, started two nodes of three, and hung. It now stops the site cleanly, starts all three, then stops the former leader, and gives the next save 90 s | **Not as strict,** by a reader. The verdict is the same, but the former leader now runs after the boot, so a leader that never returns is untested. The hang fits the documented wait for all nodes after a power cut, and was not traced |
+
+## Old bytes at a cut-off site
+
+| Test | Change | Verdict |
+|---|---|---|
+| `cut-off-site-gives-away-old-bytes` | It demanded what [no system can do](verdicts.md#trust-and-what-no-system-can-do), and was expected to fail. The story is the same. The one read at the cut-off vessel is no longer judged. Now the `chown` must succeed, and after the cut Ola must get the clean bytes at both sites, and the old ones from neither history | Accepted, by a reader, and so is the argument: the vessel is the same whether or not Kari has saved, and may not refuse the `chown`. All that can be demanded now is |
+
+## Damage beyond parity
+
+| Change | Verdict |
+|---|---|
+| Damage packs beyond their parity in the tests of what follows a loss. Each does its old damage, and then calls `beyond_parity`, which zeroes the seal of each stripe that was hit. Two damage below the file, and cannot: `bad-sector-stops-node` now fails four sectors, and `verify-reads-the-cache-not-the-disk` spoils three. `sweep-destroys-what-is-under-an-unreadable-list` also steps over seals to find its list. No verdict has changed | As strict, by a reader. Each does its old damage and more, and without that most would no longer meet a loss |
+| Give a lone node's parity its room in two tests of capacity. `deleting_frees_a_full_primary_while_a_vessel_is_away` demands 120 MiB of a disk of 192, and with parity 116 fitted. Its disk, and that of `one_file_can_use_nearly_the_whole_disk…`, is now 7 MiB larger. Their loads and demands are as before. **That is a cost, and not as strict:** a lone node holds up to a sixteenth less | Accepted as a trade, by a reader: a loss for an earlier `ENOSPC`. It is **not as strict** on capacity. The disks grow by just the sixteenth that the manual names |
+
+## Withdrawals, locks in units, and the simulator's clock
+
+| Test | Change | Verdict |
+|---|---|---|
+| The reference, for a revived version that the primary has let go of | It leaves the version out wherever the site says that it has withdrawn it | **Refused as written**, by a reader. To trade a taken-back `committed` for a wait is allowed, but a site could have hidden such a version at any place and any level. Accepted with the bound in the third row |
+| The reference, for an entry in a unit | It holds the entry if the site says that it waits for a lock, and that lock exists | **Refused as written**, by a reader. Any lock, anywhere, excused any entry in any unit. Accepted with the bound in the third row. That an entry *must* wait is demanded only by its two stories, and was demanded by nothing before |
+| Both of those (`check/waits.rs`) | A version is withdrawn only at level 5, and only from a place at which the site has just shown it. An entry waits only for a lock on a name that it or another held entry of a unit changes, or on that name's database or log | Accepted, by a reader. Both are stricter than the site's bare word. One lock still excuses every held entry of a unit, if one of them changes its name |
+| `CommitIsFinal`, `Records`, `Convergence` | The excuse for a revived version now needs a lock, a draft or level 4. Forgetting may change no author, and settled sites must name the same | Stricter, by a reader |
+| `VoidKeys` | `Lapsed` counts as word about bytes, like the `Missing` that it follows | Accepted, by a reader. It changes no file |
+| The reference keeps namesakes apart in `Quarantine/` (464a5e52) | It follows the rule of c2256cb5 | Accepted, by a reader. The comparison is still exact, and merging would join two private folders |
+| The reference, for a version that a lasting record keeps | A successor that the site has shown goes on hiding it after being forgotten. The reference had expected a restored site to show bytes that it had long replaced | Accepted, by a reader. The old reference demanded a step back, and the comparison is still exact |
+| `Terminates` | Its 120 s leave out the time that the seed's thread waits for a processor. One that sleeps fails as before, and a new test has one spin | Accepted, by a reader. The limit is there for endless loops and deadlocks, and both still use it up |
+| The reference, for a directory that has yielded | It stays behind the file whose name it wants, as it did before logs were sorted by their standing. Three older tests of thefts demand that | Accepted, by a reader. It restores a rule, and the comparison is still exact |

@@ -64,7 +64,7 @@ Encrypting disks at rest is another matter, and is possible.
 
 **A clock that was put forward across a boot** (the rest of K48). A file is deleted and the machine is switched off. In one history a day passes. In the other a minute does, and the clock is set a day ahead.
 The disks and both clocks read the same at the next start, and `--since 1h` must leave the file in the first and bring it back in the second. Within one boot the time since boot tells them apart, so the node now keeps what it has noticed in a file.
-This holds for a node with no witness. Another node that ran throughout could tell, and is not asked.
+This holds for a node with no witness. Another node that ran throughout can tell, and [is asked](bugs/restore-since-forgets-clock-step-at-boot.md).
 
 ## The exact rules in 0.3.0
 

@@ -580,3 +580,17 @@ Somebody who wrote none of them read these at a7acb7f7, and ran nothing.
 
 [The limits](../docs/limits.md) claimed more than was accepted in three places, which are corrected: a restore that the site knows of, that a renumbered drawing's conflict is always listed, and that K30 binds more than FUSE.
 The first of those lacked its line among the known issues. Every other remainder had one.
+
+## Single records through SMB
+
+A developer who did not write [the argument](samba-module.md#what-smb-cannot-tell) checked it against the code. It is true that a client whose change is finished sends the same requests as one that had a second record to write.
+But that ends the matter only where the first *needs* its record to stay. A write that was neither flushed nor closed is no save, and with nobody else about, Hawser itself makes it a copy.
+
+| The client goes, and | Verdict | Why |
+|---|---|---|
+| It had unlocked the record | **Holds** | An unlock is a save (P13), so the next holder must find the record under the name. To keep it from other sites for good would keep them from converging |
+| Another writer has read the record, or been told the new length | **Holds** | Its own saves may rest on that, and nothing says whether they do |
+| Another has written its own records, and read nothing | **Not accepted** | Its save needs only its own ranges, which could be put on the old version. That the stage does not keep them apart is a choice |
+| Another only has the file open for writing | **Not accepted** | Nothing rests on the record. Without leases every read reaches the server, which can therefore tell (`idle-writer-lets-half-a-change-stay`) |
+
+The first two are under Limits. The last has since been mended, and the third stays a known issue.

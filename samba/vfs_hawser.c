@@ -15,6 +15,7 @@
 #include "auth.h"
 #include "messages.h"
 #include "lib/tsocket/tsocket.h"
+#include "lib/util/tevent_unix.h"
 #include "librpc/gen_ndr/notify.h"
 #if SMB_VFS_INTERFACE_VERSION >= 50
 #include "smbd/smbXsrv_session.h"
@@ -23,7 +24,9 @@
 #include <sys/un.h>
 #include <sys/xattr.h>
 
-#define PROTOCOL 1
+#define PROTOCOL 2
+// The hooks that must come before `streams_xattr`, which passes on neither a stream's flush nor its close.
+#define ABOVE_STREAMS "hawser_streams"
 // The mount gives the node's data directory as this attribute. The socket is in there.
 #define HOME_XATTR "system.hawser.samba"
 #define SOCKET_NAME "samba.sock"
@@ -34,7 +37,7 @@
 #define NEWS_AT_ONCE 256
 #define NEWS_PAUSE_US 1000
 
-enum verb { HELLO = 1, OPEN, OPENED, CLOSED, DROPPED, GONE, MEANS, SPELL, ACTS, SEEKS, NEWS };
+enum verb { HELLO = 1, OPEN, OPENED, CLOSED, DROPPED, GONE, MEANS, SPELL, ACTS, SEEKS, NEWS, FLUSHES };
 enum answer { YES, NO, LATER, UNKNOWN, HAS_NEWS, NO_NODE };
 // Flags of OPEN.
 enum { OVERWRITES = 1, MAY_CREATE = 2, MUST_CREATE = 4 };
@@ -85,6 +88,8 @@ struct link {
 struct held {
     struct link *link;
     uint64_t handle;
+    // It is on a stream, which the node could not save as the close began.
+    bool has_failed;
 };
 
 // For whom this process has last spoken. It may have several users, and becomes root for any of them.
@@ -267,6 +272,9 @@ static int hawser_connect(vfs_handle_struct *vfs, const char *service, const cha
     if (!link->search_end) return -1;
     talloc_set_destructor(link, free_link);
     vfs->data = link;
+    // This puts them first among the share's modules, so that no setting can leave them out.
+    if (!vfs_init_custom(vfs->conn, ABOVE_STREAMS)) return -1;
+    vfs->conn->vfs_handles->data = link;
     // This takes the place of Samba's own handler.
     struct smbd_server_connection *server = vfs->conn->sconn;
     if (server->client) messaging_register(server->msg_ctx, server, MSG_SMB_CLOSE_FILE, on_order_to_close);
@@ -395,13 +403,16 @@ static bool is_close_asked(const files_struct *fsp)
     return NT_STATUS_IS_OK(get_valid_smbXsrv_session(fsp->conn->sconn->client, fsp->vuid, &session)) && session->table;
 }
 
+static bool writes_stream(const files_struct *fsp) { return fsp->base_fsp && fsp->fsp_flags.can_write; }
+
 // Samba calls this as a close begins: before it deletes, unlocks, or closes the descriptor.
 static int hawser_sharemode(vfs_handle_struct *vfs, files_struct *fsp, uint32_t share, uint32_t access)
 {
-    struct held *held = VFS_FETCH_FSP_EXTENSION(vfs, fsp);
+    struct held *held = VFS_FETCH_FSP_EXTENSION(link_of(vfs)->vfs, fsp);
     if (!held || share || access) return 0;
     uint8_t flags = fsp->fsp_flags.delete_on_close || fsp->fsp_flags.initial_delete_on_close ? DELETES : 0;
-    ask(held->link, (struct request){.verb = is_close_asked(fsp) ? CLOSED : DROPPED, .flags = flags, .handle = held->handle}, NULL);
+    struct request it = {.verb = is_close_asked(fsp) ? CLOSED : DROPPED, .flags = flags, .handle = held->handle};
+    held->has_failed = ask(held->link, it, NULL) != YES && writes_stream(fsp);
     return 0;
 }
 
@@ -519,10 +530,42 @@ static int hawser_flushed(struct tevent_req *request, struct vfs_aio_state *stat
     return result;
 }
 
+static struct tevent_req *flush_stream(vfs_handle_struct *vfs, TALLOC_CTX *memory, struct tevent_context *events, files_struct *fsp)
+{
+    struct held *held = writes_stream(fsp) ? VFS_FETCH_FSP_EXTENSION(link_of(vfs)->vfs, fsp) : NULL;
+    if (!held || ask(held->link, (struct request){.verb = FLUSHES, .handle = held->handle}, NULL) == YES)
+        return SMB_VFS_NEXT_FSYNC_SEND(memory, events, vfs, fsp);
+    int *no_state;
+    struct tevent_req *refusal = tevent_req_create(memory, &no_state, int);
+    if (!refusal) return NULL;
+    tevent_req_error(refusal, EIO);
+    return tevent_req_post(refusal, events);
+}
+
+static int flushed_stream(struct tevent_req *request, struct vfs_aio_state *state)
+{
+    return tevent_req_is_unix_error(request, &state->error) ? -1 : SMB_VFS_FSYNC_RECV(request, state);
+}
+
+static int close_stream(vfs_handle_struct *vfs, files_struct *fsp)
+{
+    const struct held *held = VFS_FETCH_FSP_EXTENSION(link_of(vfs)->vfs, fsp);
+    int result = SMB_VFS_NEXT_CLOSE(vfs, fsp);
+    if (!held || !held->has_failed) return result;
+    errno = EIO;
+    return -1;
+}
+
+static const struct vfs_fn_pointers hooks_above_streams = {
+    .fsync_send_fn = flush_stream,
+    .fsync_recv_fn = flushed_stream,
+    .filesystem_sharemode_fn = hawser_sharemode,
+    .close_fn = close_stream,
+};
+
 static const struct vfs_fn_pointers hooks = {
     .connect_fn = hawser_connect,
     .create_file_fn = hawser_create,
-    .filesystem_sharemode_fn = hawser_sharemode,
     .unlinkat_fn = hawser_unlink,
     .renameat_fn = hawser_rename,
     .get_real_filename_at_fn = hawser_spell,
@@ -537,4 +580,8 @@ static const struct vfs_fn_pointers hooks = {
 };
 
 NTSTATUS samba_init_module(TALLOC_CTX *memory);
-NTSTATUS samba_init_module(TALLOC_CTX *memory) { return smb_register_vfs(SMB_VFS_INTERFACE_VERSION, "hawser", &hooks); }
+NTSTATUS samba_init_module(TALLOC_CTX *memory)
+{
+    NTSTATUS status = smb_register_vfs(SMB_VFS_INTERFACE_VERSION, ABOVE_STREAMS, &hooks_above_streams);
+    return NT_STATUS_IS_OK(status) ? smb_register_vfs(SMB_VFS_INTERFACE_VERSION, "hawser", &hooks) : status;
+}

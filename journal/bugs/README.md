@@ -18,40 +18,43 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 
-## Open, and not reached (30)
+## Open, and not reached (33)
 
+- [adopting-site-calls-old-commits-tentative](adopting-site-calls-old-commits-tentative.md): After a takeover, a site called old commits `tentative` for a while
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
-- [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
-- [dropped-overwrite-loses-streams](dropped-overwrite-loses-streams.md): An overwrite that is undone has still removed the streams
-- [equal-shapefiles-conflict](equal-shapefiles-conflict.md): Two sites that copy in the same shapefile get a conflict copy of each part
+- [busy-folder-queues-opens-and-moves](busy-folder-queues-opens-and-moves.md): A busy folder holds up the moves of users who never touch it
+- [commit-is-called-before-primary-shows-it](commit-is-called-before-primary-shows-it.md): A site said `committed` of a version that the primary did not yet show
+- [conflict-copy-lacks-log-that-was-copied-late](conflict-copy-lacks-log-that-was-copied-late.md): A database that loses its name before its log is copied in is shown without that log
 - [far-chmod-refuses-owners-nfs-save](far-chmod-refuses-owners-nfs-save.md): Another site's chmod refuses the owner's save through NFS
 - [first-node-hangs-before-it-mounts](first-node-hangs-before-it-mounts.md): A new site's first node hung before it had mounted
+- [killed-sites-backup-rename-empties-name](killed-sites-backup-rename-empties-name.md): A document's name is empty for a moment at other sites, after its writer's site was killed
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
-- [lock-gives-old-version-the-new-length](lock-gives-old-version-the-new-length.md): After a broken save, a new length and a lock change the old version
-- [locked-database-falls-behind-its-unit](locked-database-falls-behind-its-unit.md): A marked folder's later changes show ahead of a database that is locked
-- [marked-file-stays-behind-after-move](marked-file-stays-behind-after-move.md): A marked file stays behind when its file moves into a private folder
+- [mapped-reader-slows-every-save](mapped-reader-slows-every-save.md): One reader of a large mapping slows every save at the site
 - [mirror-at-restored-site-keeps-what-source-closed](mirror-at-restored-site-keeps-what-source-closed.md): If the whole site that runs `import --mirror` is put back from old disks, later passes can leave open what the source has closed
 - [mirror-brings-lost-file-back-in-the-open](mirror-brings-lost-file-back-in-the-open.md): A mirror brings a lost file back where the source no longer has it
 - [mirror-takes-dismissed-loss-for-delete](mirror-takes-dismissed-loss-for-delete.md): A mirror takes a lost file whose record is closed for a deleted one
+- [new-leaders-at-both-ends-never-link](new-leaders-at-both-ends-never-link.md): Two sites never link if each is led by a node that the other has not heard of
 - [nfs-listing-of-busy-folder-fails](nfs-listing-of-busy-folder-fails.md): Through NFS, listing a folder failed if a file in it was deleted meanwhile
 - [nfs-listing-skips-and-repeats-names](nfs-listing-skips-and-repeats-names.md): Through NFS, the listing of a busy folder left names out and repeated others
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
-- [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
-- [pause-between-commands-publishes-half](pause-between-commands-publishes-half.md): A pause between a script's commands publishes half its output
-- [restore-since-forgets-clock-step-at-boot](restore-since-forgets-clock-step-at-boot.md): At a boot the node forgets that its clock was put forward
-- [restored-site-repeats-file-renamed-and-deleted](restored-site-repeats-file-renamed-and-deleted.md): A restored site repeats a new file that has since been renamed and deleted
+- [parallel-copies-stall-others-reads](parallel-copies-stall-others-reads.md): Many large copies at once stall other users' reads
+- [paused-nodes-overwritten-stream-is-opened-up](paused-nodes-overwritten-stream-is-opened-up.md): A stream that a paused node's client is overwriting is opened up with its file
+- [recovered-node-reports-damaged-history](recovered-node-reports-damaged-history.md): A node that has outlived its majority raises `damaged-history`
+- [renamed-database-leaves-its-log-behind](renamed-database-leaves-its-log-behind.md): A database that another site renames is parted from the log that was copied in with it
+- [restored-site-brings-old-name-back](restored-site-brings-old-name-back.md): A site that was restored while cut off brought an old name back
 - [second-delivery-repeats-unfinished-copy](second-delivery-repeats-unfinished-copy.md): A node that delivers twice leaves two copies of an unfinished rewrite
-- [set-id-bit-passes-to-new-group](set-id-bit-passes-to-new-group.md): A set-group-id bit passes to a group that another site has given the file
-- [simulated-commit-is-taken-back-on-full-primary](simulated-commit-is-taken-back-on-full-primary.md): A file that a move revives is tentative again, if a full primary has dropped its bytes
-- [simulated-crossed-moves-leave-copy-in-quarantine](simulated-crossed-moves-leave-copy-in-quarantine.md): Four crossed moves leave a conflict copy in the quarantine that the reference does not expect
+- [shell-works-on-in-folder-moved-out](shell-works-on-in-folder-moved-out.md): A shell works on in a folder that another site has moved out of a private one
+- [simulated-log-beside-derived-name-is-misjudged](simulated-log-beside-derived-name-is-misjudged.md): In the simulator, a log beside a conflict copy has a record or a name that the checks do not expect
+- [simulated-name-is-empty-while-bytes-cross](simulated-name-is-empty-while-bytes-cross.md): In the simulator, a name is empty while the bytes of its file cross
+- [simulated-rare-seeds-break-checks](simulated-rare-seeds-break-checks.md): In the simulator, rare seeds break other checks
+- [simulated-renames-leave-unexpected-copy](simulated-renames-leave-unexpected-copy.md): In the simulator, renames around a file that somebody has read leave an unexpected copy
 - [simulated-save-through-renamed-temporary-file-makes-copy](simulated-save-through-renamed-temporary-file-makes-copy.md): In the simulator, a save through a handle on a temporary file makes a needless copy once that has been renamed over the document
-- [sites-credit-a-copy-differently](sites-credit-a-copy-differently.md): Sites named different authors for one conflict
 - [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (908)
+## Fixed (937)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -95,6 +98,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [backup-restores-database-apart-from-its-log](backup-restores-database-apart-from-its-log.md): A database restored by another spelling lacks its last commits
 - [backup-restores-database-without-its-log](backup-restores-database-without-its-log.md): A database that was restored by its path lacked its commits
 - [bad-sector-hides-whole-of-last-save](bad-sector-hides-whole-of-last-save.md): One bad sector hides the whole of a recent save
+- [bad-sector-loses-unsent-save](bad-sector-loses-unsent-save.md): One bad sector loses its part of a lone node's save
 - [bad-sector-stops-node](bad-sector-stops-node.md): One sector of a pack that could not be read kept a node from starting
 - [blank-sector-passes-for-torn-write](blank-sector-passes-for-torn-write.md): A lone node took a blank sector at the end of its log for a write that was cut short
 - [broken-recreation-undoes-earlier-save](broken-recreation-undoes-earlier-save.md): A refused save by delete and create put back an older version than the one it had deleted
@@ -155,7 +159,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [console-key-to-local-user](console-key-to-local-user.md): A local user could take the console's key
 - [console-page-goes-stale-or-leads-nowhere](console-page-goes-stale-or-leads-nowhere.md): A page stopped changing, and a badge or a refusal did not lead to its file
 - [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
+- [copied-lock-file-guards-closed-drawing](copied-lock-file-guards-closed-drawing.md): A copied lock file guarded a drawing that nobody had open
 - [copied-log-goes-into-another-sites-database](copied-log-goes-into-another-sites-database.md): A log that is copied in goes into another site's database
+- [copied-log-outlives-its-deleted-conflict-copy](copied-log-outlives-its-deleted-conflict-copy.md): A copied log outlives its deleted conflict copy, and goes into the other side
 - [copy-moved-over-file-leaves-that-name-missing](copy-moved-over-file-leaves-that-name-missing.md): A file that a conflict copy had replaced was missing
 - [copy-of-a-copy-has-no-record](copy-of-a-copy-has-no-record.md): A file had a conflict copy's name, and no conflict listed it
 - [copying-to-a-backup-passes-for-reading](copying-to-a-backup-passes-for-reading.md): An editor that copies the file to a backup overwrites an unseen version without a trace
@@ -211,6 +217,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [dot-dot-leads-to-the-old-parent](dot-dot-leads-to-the-old-parent.md): `..` led to the old parent of a directory that another node had moved
 - [dot-dot-stays-behind-in-merged-directory](dot-dot-stays-behind-in-merged-directory.md): `..` led to the old parent of a directory that had merged with another and then moved
 - [dropped-draft-stays-on-show](dropped-draft-stays-on-show.md): A restored site could log a save on a version that no log has
+- [dropped-overwrite-leaves-half-a-stream](dropped-overwrite-leaves-half-a-stream.md): A dropped overwrite leaves half a stream
+- [dropped-overwrite-loses-streams](dropped-overwrite-loses-streams.md): An overwrite that is undone has still removed the streams
 - [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
 - [earlier-release-opens-upgraded-data-and-aborts](earlier-release-opens-upgraded-data-and-aborts.md): 7106f08 opened upgraded data, wrote to it and aborted
 - [earlier-release-passes-backup-it-cannot-read](earlier-release-passes-backup-it-cannot-read.md): An earlier release called a backup sound that it could not read
@@ -229,6 +237,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [empty-namesake-hides-deleted-folder](empty-namesake-hides-deleted-folder.md): A restore of a folder succeeded and brought back no file
 - [emptying-passes-for-the-owners-save](emptying-passes-for-the-owners-save.md): Emptying a file passed for its owner's save
 - [equal-saves-drop-one-value](equal-saves-drop-one-value.md): Two sites save equal bytes into one file, and one value of an attribute is hidden
+- [equal-shapefiles-conflict](equal-shapefiles-conflict.md): Two sites that copy in the same shapefile get a conflict copy of each part
 - [escapes-in-import-report](escapes-in-import-report.md): A file's name could drive the administrator's terminal
 - [exchange-hides-unseen-version](exchange-hides-unseen-version.md): A stale editor that saved by `RENAME_EXCHANGE` left no copy
 - [exchange-outruns-unsent-writes](exchange-outruns-unsent-writes.md): An exchange published bytes that had been written over in private
@@ -245,6 +254,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [file-named-journal-is-passed-over-by-wait](file-named-journal-is-passed-over-by-wait.md): A file called NAME-journal stays aboard, and wait passes over it
 - [file-named-like-index-loses-its-save](file-named-like-index-loses-its-save.md): A file that was only named like a database's index was deleted after a crash
 - [file-renamed-over-forgotten-one-vanishes](file-renamed-over-forgotten-one-vanishes.md): At a restored site, a file that was renamed over another was missing until a third's bytes arrived
+- [first-query-of-a-log-takes-thirty-rounds](first-query-of-a-log-takes-thirty-rounds.md): On a busy machine the first query of a database in WAL mode took over 10 s
 - [first-slow-save-breaks-off-and-name-stays-empty](first-slow-save-breaks-off-and-name-stays-empty.md): A save that breaks off between its renames leaves another site's edit under the backup's name
 - [flipped-bit-in-journal-changes-tree](flipped-bit-in-journal-changes-tree.md): One flipped bit in the metadata's journal changed a node's tree in silence
 - [folder-with-unsent-work-says-committed](folder-with-unsent-work-says-committed.md): A folder with unsent work was called committed
@@ -280,12 +290,14 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [hidden-programs-rename-strands-bystander](hidden-programs-rename-strands-bystander.md): On a node in a container, a rename gave `ESTALE` to a program in another directory
 - [history-after-replacing](history-after-replacing.md): Whoever could replace a file could read its past
 - [history-through-link-denies-the-file](history-through-link-denies-the-file.md): `history` denied a file whose path led through a symbolic link
+- [hold-outlives-its-dead-node](hold-outlives-its-dead-node.md): A hold outlives its dead node, and its save never travels
 - [hung-disk-keeps-its-locks](hung-disk-keeps-its-locks.md): A node whose disk hung kept its locks for ever
 - [idle-call-renames-held-back-file](idle-call-renames-held-back-file.md): A call that changed nothing renamed a file
 - [idle-connection-lets-half-a-copy-take-the-name](idle-connection-lets-half-a-copy-take-the-name.md): Half a copy replaced a database that had an idle connection
 - [idle-connection-lets-refused-copy-wreck-database](idle-connection-lets-refused-copy-wreck-database.md): A refused copy wrecked a database that had an idle connection
 - [idle-connection-writes-into-anothers-database](idle-connection-writes-into-anothers-database.md): An idle connection writes into another site's version of a database
 - [idle-emptier-holds-back-anothers-save](idle-emptier-holds-back-anothers-save.md): An idle program that had emptied a file held back another's whole save
+- [idle-writer-lets-half-a-change-stay](idle-writer-lets-half-a-change-stay.md): An idle writer lets half a Samba client's change stay
 - [idle-writer-undoes-anothers-save](idle-writer-undoes-anothers-save.md): A program that had written to a file and sat idle kept another's whole save from other sites, and a restart undid it
 - [import-again-undoes-database-commits](import-again-undoes-database-commits.md): Repeating an import brought an old log back beside a live database
 - [import-brings-log-of-another-database](import-brings-log-of-another-database.md): An import brought a log beside a database that was not its own
@@ -366,8 +378,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [local-user-keeps-node-from-starting](local-user-keeps-node-from-starting.md): A local user takes a stopped node's port, and keeps it from starting
 - [lock-file-holder-saves-after-losing-lock](lock-file-holder-saves-after-losing-lock.md): A program that had lost its lock went on saving other files
 - [lock-file-turns-reload-into-conflict](lock-file-turns-reload-into-conflict.md): A job with a lock file leaves a conflict copy of a version that it has read
+- [lock-gives-old-version-the-new-length](lock-gives-old-version-the-new-length.md): After a broken save, a new length and a lock change the old version
 - [lock-keeps-closed-file-open](lock-keeps-closed-file-open.md): A locked file that another site has saved keeps its old rights until the lock ends
 - [lock-ranges-wedge-node](lock-ranges-wedge-node.md): Locking many ranges on a full disk stopped the node
+- [locked-copy-shares-its-inode-with-undone-save](locked-copy-shares-its-inode-with-undone-save.md): A locked conflict copy shared its inode with the version that undid a thief's save
+- [locked-database-falls-behind-its-unit](locked-database-falls-behind-its-unit.md): A marked folder's later changes show ahead of a database that is locked
 - [locked-version-becomes-tentative-again](locked-version-becomes-tentative-again.md): A committed version can be called tentative again
 - [log-of-two-nodes-never-leaves-its-site](log-of-two-nodes-never-leaves-its-site.md): A log that two nodes kept appending to never left its site
 - [log-rotation-wipes-conflict-copy](log-rotation-wipes-conflict-copy.md): Rotating a log wiped out its conflict copy
@@ -393,12 +408,15 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [mapping-undoes-appends](mapping-undoes-appends.md): A mapping put zeros over records that had been appended to its page
 - [mapping-undoes-synced-writes](mapping-undoes-synced-writes.md): A mapping undid another program's synced writes
 - [mapping-undoes-time-that-was-set](mapping-undoes-time-that-was-set.md): A time that is set while a file is mapped for writing is lost
+- [marked-file-stays-behind-after-move](marked-file-stays-behind-after-move.md): A marked file stays behind when its file moves into a private folder
+- [marked-file-stays-open-after-another-sites-chmod](marked-file-stays-open-after-another-sites-chmod.md): A marked file stays open after another site has closed its file
 - [marked-file-stays-open-after-chmod](marked-file-stays-open-after-chmod.md): A marked file stays readable after its file is made private
 - [member-passes-on-revoked-entries](member-passes-on-revoked-entries.md): A site that has not heard of a revocation lets the thief's changes in
 - [mended-sectors-file-is-late](mended-sectors-file-is-late.md): A file whose bad sector reads again can be missing just after the restart
 - [merge-gives-locked-name-to-changed-file](merge-gives-locked-name-to-changed-file.md): A locked file lost its name to a file of a directory that merged with its own
 - [merge-parts-locked-database-from-its-log](merge-parts-locked-database-from-its-log.md): A merge of directories parted a locked database from its log
 - [merged-directory-takes-others-default-list](merged-directory-takes-others-default-list.md): Directories with different default access lists merged
+- [merged-file-changes-its-time-unannounced](merged-file-changes-its-time-unannounced.md): A merged file changed its time with no event
 - [merged-file-is-locked-twice](merged-file-is-locked-twice.md): Two programs both got an exclusive lock on a merged file
 - [merged-file-is-published-by-second-writer](merged-file-is-published-by-second-writer.md): A second writer's close published half of a merged file
 - [merged-file-regains-removed-attribute](merged-file-regains-removed-attribute.md): An extended attribute that was removed from a merged file came back
@@ -516,10 +534,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [other-sites-read-uncommitted-transaction](other-sites-read-uncommitted-transaction.md): Other sites read a transaction that was never committed
 - [other-spelling-changes-working-directory](other-spelling-changes-working-directory.md): Where case is ignored, another user's spelling changes what `getcwd` says, and git then sees no changes
 - [other-threads-file-turns-reload-into-conflict](other-threads-file-turns-reload-into-conflict.md): Another thread's new file turns an editor's reload into a conflict
+- [outdated-connection-calls-database-malformed](outdated-connection-calls-database-malformed.md): A checkpoint by a connection whose database has been replaced says "malformed", though nothing is
 - [overlapping-locks-withhold-all-later-saves](overlapping-locks-withhold-all-later-saves.md): After two locks had overlapped once, no unlock sent the file to other sites
 - [overwrite-through-duplicate-undoes-its-saves](overwrite-through-duplicate-undoes-its-saves.md): A program that overwrote a file again and again through duplicates of one descriptor lost its saves in a crash
+- [overwritten-stream-is-opened-up-with-its-file](overwritten-stream-is-opened-up-with-its-file.md): A stream that is being overwritten is opened up with its file
 - [own-move-makes-needless-copy](own-move-makes-needless-copy.md): A program that moves another site's file to a name, and then saves there, makes a copy
 - [own-save-hidden-by-fork-or-draft](own-save-hidden-by-fork-or-draft.md): A site's own save was out of sight for a while, in three more ways
+- [own-save-is-withdrawn-beside-a-revived-side](own-save-is-withdrawn-beside-a-revived-side.md): A site hides its own save when another side of the conflict is revived
 - [owner-reads-withheld-bytes](owner-reads-withheld-bytes.md): A file's owner reads bytes that were written over on a node that cannot save
 - [packed-database-stays-without-its-log](packed-database-stays-without-its-log.md): A deleted database stays in sight without its last commits
 - [parted-file-stays-held](parted-file-stays-held.md): A file stayed held after its program had closed it
@@ -530,6 +551,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [patcher-publishes-half-a-rewrite](patcher-publishes-half-a-rewrite.md): Patching and syncing a file that another program was overwriting in place sent the half to other sites
 - [pause-after-checkpoint-corrupts-database](pause-after-checkpoint-corrupts-database.md): A pause after a checkpoint corrupted a database
 - [pause-below-the-level-fails-rename](pause-below-the-level-fails-rename.md): Below level 5, a pause makes the rename of an open file fail
+- [pause-between-commands-publishes-half](pause-between-commands-publishes-half.md): A pause between a script's commands publishes half its output
 - [pause-drops-commits-that-truncate](pause-drops-commits-that-truncate.md): A pause loses unsynced commits of a connection that truncates its journal and never unlocks
 - [pause-drops-confirmed-commits](pause-drops-confirmed-commits.md): A pause loses commits that SQLite has confirmed
 - [pause-drops-exclusive-commits](pause-drops-exclusive-commits.md): A pause lost unsynced commits of a connection that never unlocks
@@ -683,6 +705,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-replaces-sound-file-from-damaged-bucket](restore-replaces-sound-file-from-damaged-bucket.md): A restore put a version that the bucket had spoilt over a sound file
 - [restore-replaces-sound-file-with-damaged-version](restore-replaces-sound-file-with-damaged-version.md): A restore puts a damaged version in the place of a sound file
 - [restore-silently-leaves-out-colleagues-files](restore-silently-leaves-out-colleagues-files.md): A restore leaves out colleagues' files in silence
+- [restore-since-forgets-clock-step-at-boot](restore-since-forgets-clock-step-at-boot.md): At a boot the node forgets that its clock was put forward
 - [restore-since-misses-delete-in-whole-state](restore-since-misses-delete-in-whole-state.md): `restore --since` missed a slow clock's delete that came with a whole state
 - [restore-since-misses-slow-clocks-delete](restore-since-misses-slow-clocks-delete.md): `restore --since` missed a delete that was made under a slow clock
 - [restore-skips-directory-behind-copy](restore-skips-directory-behind-copy.md): Of a file and a directory that wanted one name, `restore` brought back only one
@@ -691,6 +714,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-to-a-time-leaves-out-open-log](restore-to-a-time-leaves-out-open-log.md): `restore --at` leaves out, in silence, a log that was open then and has been deleted
 - [restore-to-a-time-leaves-out-renamed-open-log](restore-to-a-time-leaves-out-renamed-open-log.md): `restore --at` leaves out a new file that stayed open while it was renamed and deleted
 - [restored-bucket-node-starts-in-outage](restored-bucket-node-starts-in-outage.md): A node that was restored while its bucket was down lost old files
+- [restored-draft-goes-while-its-entry-is-held](restored-draft-goes-while-its-entry-is-held.md): A restored site shows an older version while its own entry is held
 - [restored-folder-brings-back-stale-log](restored-folder-brings-back-stale-log.md): Restoring a deleted folder brought an old log back with its newer database
 - [restored-folder-loses-its-quota](restored-folder-loses-its-quota.md): A restored folder had lost its quota
 - [restored-folder-loses-quota-to-stopgap](restored-folder-loses-quota-to-stopgap.md): A restored folder lost its quota to a stopgap that had been moved away
@@ -704,12 +728,14 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-copies-draft-that-it-overwrites](restored-site-copies-draft-that-it-overwrites.md): A restored site's new save became a conflict copy of the one that it had overwritten
 - [restored-site-drops-draft-of-dismissed-loss](restored-site-drops-draft-of-dismissed-loss.md): A restored site drops a save that only its backup has, if the record of that loss has been dismissed
 - [restored-site-drops-file-that-moved-back](restored-site-drops-file-that-moved-back.md): A restored site deleted a new file that had been moved and moved back
+- [restored-site-goes-back-to-version-that-record-keeps](restored-site-goes-back-to-version-that-record-keeps.md): A restored site goes back to an older version that a lasting record keeps
 - [restored-site-hides-its-forgotten-save](restored-site-hides-its-forgotten-save.md): A restored site stopped showing its own save until a fork landed
 - [restored-site-honours-used-token](restored-site-honours-used-token.md): A restored site honoured a used token again
 - [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
 - [restored-site-moves-drawing-to-its-backup](restored-site-moves-drawing-to-its-backup.md): A site that is restored from the middle of a save moves the committed drawing to its backup's name
 - [restored-site-overrules-unseen-keep](restored-site-overrules-unseen-keep.md): A restored site removed a version that another site had chosen to keep
 - [restored-site-repeats-draft-while-catching-up](restored-site-repeats-draft-while-catching-up.md): A restored site with its links up took its own saves for lost, and repeated its drafts
+- [restored-site-repeats-file-renamed-and-deleted](restored-site-repeats-file-renamed-and-deleted.md): A restored site repeats a new file that has since been renamed and deleted
 - [restored-site-repeats-renamed-file](restored-site-repeats-renamed-file.md): A restored site repeats a new file that has since been renamed
 - [restored-site-repeats-unheard-draft](restored-site-repeats-unheard-draft.md): A restored site that could not learn of its past brought a deleted file back, unnoticed
 - [restored-site-shows-one-version-thrice](restored-site-shows-one-version-thrice.md): A restored site listed a conflict copy that it could not find again
@@ -809,6 +835,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [service-spoils-appends](service-spoils-appends.md): With `serve --user`, appends from several nodes were overwritten and torn
 - [service-with-closed-root-maps-old-version](service-with-closed-root-maps-old-version.md): Where the tree's root was closed to the node's user, a mapping missed another node's save
 - [set-aside-rewrite-shows-old-bytes](set-aside-rewrite-shows-old-bytes.md): Opening a folder showed bytes whose rewrite had been set aside
+- [set-id-bit-passes-to-new-group](set-id-bit-passes-to-new-group.md): A set-group-id bit passes to a group that another site has given the file
 - [setfacl-drops-another-sites-set-group-id](setfacl-drops-another-sites-set-group-id.md): `setfacl` undoes, with no record, bits that another site has added to the mode
 - [setfacl-undoes-another-sites-chmod](setfacl-undoes-another-sites-chmod.md): `setfacl` at one site undoes another site's `chmod`, and opens the folder
 - [settling-by-hand-loses-both-versions](settling-by-hand-loses-both-versions.md): One site deleted the copy, another the original, and both were gone
@@ -821,6 +848,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [shutdown-beside-full-node-drops-open-files](shutdown-beside-full-node-drops-open-files.md): Shutting a site down beside a full node lost the writes to open files
 - [shutdown-with-many-handles-drops-last-writes](shutdown-with-many-handles-drops-last-writes.md): Stopping a site node by node loses writes on a node with many open files
 - [shutdown-with-slow-mappings-drops-last-writes](shutdown-with-slow-mappings-drops-last-writes.md): Stopping a site node by node lost what was written while mappings were collected
+- [simulated-commit-is-taken-back-on-full-primary](simulated-commit-is-taken-back-on-full-primary.md): A file that a move revives is tentative again, if a full primary has dropped its bytes
+- [simulated-crossed-moves-leave-copy-in-quarantine](simulated-crossed-moves-leave-copy-in-quarantine.md): Four crossed moves left a conflict copy in the quarantine that the reference did not expect
 - [simulated-deleted-file-returns-when-draft-is-sealed](simulated-deleted-file-returns-when-draft-is-sealed.md): In the simulator, a file that was moved and deleted shows again when that draft is sealed
 - [simulated-four-takeovers-commit-what-primary-lacks](simulated-four-takeovers-commit-what-primary-lacks.md): After several takeovers, a file stayed committed that the primary lacked
 - [simulated-resolve-is-refused-while-copy-is-locked](simulated-resolve-is-refused-while-copy-is-locked.md): In the simulator, `resolve --keep original` is refused while the copy is locked, if another site's change waits for that lock
@@ -829,6 +858,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [simulator-misjudges-rare-histories](simulator-misjudges-rare-histories.md): The simulator's checks object to four histories that seem sound
 - [simulator-misjudges-shortened-copy](simulator-misjudges-shortened-copy.md): The simulator reports a lost save when copies with shortened names are deleted
 - [site-rebuilt-from-old-seed-plays-primary](site-rebuilt-from-old-seed-plays-primary.md): A site that is rebuilt from its own old seed takes itself for the primary
+- [sites-credit-a-copy-differently](sites-credit-a-copy-differently.md): Sites named different authors for one conflict
 - [skipped-disk-succeeds-without-the-file](skipped-disk-succeeds-without-the-file.md): Applying a skipped disk succeeds without the file
 - [skipped-move-exposes-work](skipped-move-exposes-work.md): A skipped move put private work in a public place
 - [skipped-move-still-deletes-its-target](skipped-move-still-deletes-its-target.md): A move that is skipped still deletes the file that it was to replace
@@ -913,6 +943,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-joins-at-once-found-two-sites](two-joins-at-once-found-two-sites.md): Two joins at once each founded the site
 - [two-makers-of-a-file-leave-a-mixture](two-makers-of-a-file-leave-a-mixture.md): Two nodes that each made a report left a mixture of the two
 - [two-nfs-users-commits-finish-nothing](two-nfs-users-commits-finish-nothing.md): Through NFS, a file that two users had both synced stayed at its site
+- [two-nodes-write-database-that-became-a-copy](two-nodes-write-database-that-became-a-copy.md): Two nodes lost each other's commits in a database that had become a conflict copy
 - [two-old-disks-outvote-a-later-node](two-old-disks-outvote-a-later-node.md): Two old disks outvoted a node that had joined later
 - [two-sites-set-one-attribute](two-sites-set-one-attribute.md): Two sites set one attribute or stream, and one value was dropped
 - [two-users-pushes-break-repository](two-users-pushes-break-repository.md): Two users' pushes at two sites broke a shared git repository
@@ -952,6 +983,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [wait-passes-over-unreadable-file](wait-passes-over-unreadable-file.md): `wait` succeeds while a file is known to be unreadable
 - [wait-requests-stall-node](wait-requests-stall-node.md): One user's `wait` requests stalled a node
 - [wait-skips-files-of-retired-site](wait-skips-files-of-retired-site.md): `hawser wait` did not wait for the files of a retired site
+- [waiter-sleeps-through-its-turn](waiter-sleeps-through-its-turn.md): A program slept on when its turn at a database's index had come
 - [wal-reader-behind-two-turns-waits-a-minute](wal-reader-behind-two-turns-waits-a-minute.md): A reader that began to wait during another program's short turn waited for up to 50 s
 - [wal-reader-waits-a-minute](wal-reader-waits-a-minute.md): A reader of a database waited for up to a minute while another node had it open
 - [withheld-version-escapes](withheld-version-escapes.md): A withheld version became readable as a backup, or by settling a conflict

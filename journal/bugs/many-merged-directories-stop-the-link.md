@@ -7,3 +7,6 @@ Status: fixed
 **Test.** `tests/defects/fleet/many-merged-directories-stop-the-link.sh` failed in three of the tester's four runs, and passes.
 **Cost.** A single call in such a directory still reads all its members. So does each file that changes there while any file of the site is locked.
 **Review.** By a tester, of the fix as it then was: As strict as the original, by reading: the same 1,500 folders and limits, and the environment can no longer lower the count.
+
+**Again.** The story later failed by chance on crowded machines. A profile had 94% of the vessel's time in `KernelCache::replaced`, which called `stat` on each member only to learn whether it was gone, and so read all members each time.
+It now reads one row.

@@ -9,5 +9,6 @@ Taking a lock refreshes the file, so programs that lock are not affected.
 [A node that has died](killed-node-maps-old-version.md) is now mended, by the gate, where a program still has a descriptor. The pages go when the gate has searched `/proc`, for which no save waits.
 A dead mount opens nothing, so for a mapping with no descriptor the gate would have to hold every mapped file open beforehand. We chose not to: each restart of a node would then end every program that runs from the mount.
 The gate now [does the same for a node that has stalled](../kernel.md#mappings-on-a-node-that-stands-still), and a node that is cut off drops the pages of writable files too. The script pauses the gate as well.
+A closed descriptor, a changed page and a lost path [have since been mended](../hooks.md#mappings).
 **Test.** `tests/defects/nodes/paused-node-maps-old-version.sh`, which is expected to fail.
 **Cost.** None.

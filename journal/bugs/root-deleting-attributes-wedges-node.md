@@ -19,3 +19,8 @@ with a reserve of over 120 MB the admitted changes can still be more than the ro
 **Back-pressure.** Two holes were left. Admission counted the disk and not the memory, and the refusal applied only while saves had no room at all, though the store needs twice its journal,
 up to 128 MB, to recover. With a little room free, rows could gather without limit. Now, whenever under 256 MB are available, what waits in memory and what has been admitted in the last 5 s
 are together kept within three quarters of the room, by uncompressed size. Calls wait for their turn, and are refused from 2 MB on. The one failure was never reproduced, so which hole it was is not known.
+
+**A third hole.** A tester saw it again under load, in two of three runs, and kept the log. The store had recovered on its ballast, and the new generation's compaction filled the disk again.
+The next commit then asked for room ahead of a journal that would never be written, was refused, and stopped the node before anybody saw that the database had stopped.
+`Generation::claim_room` now lets such a commit go on into memory, and waits up to a second for a worker that has taken the last block to fail.
+`a_commit_whose_room_a_failed_flush_has_taken_is_kept_in_memory` failed before, and has held 20 times. This is likely the failure that was never reproduced.

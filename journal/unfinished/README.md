@@ -1,22 +1,30 @@
 # Unfinished work
 
-None of this is in the product. Each patch applies to its base: `git switch -c NAME BASE && git apply --index NAME.patch`, then merge `main`.
-Its journal files say what has been compiled and run, which is little, and what is next. None has had an independent test. Delete a patch when its work lands.
+**The gate is not passed:** [known losses and wrong answers](../../README.md#known-issues) remain, so no speed work has begun. Only [the voyage benchmark](../voyage.md) is built.
 
-| Patch | Base | Its journal files | About |
-|---|---|---|---|
-| `databases` | 9697367c | database-logs.md | A database's log names its version. Two seeds fail, and a change to the simulator has no verdict |
-| `halves` | 2fc4fa57 | finishing.md, halves.md, samba-module.md | Marked files that move, halves at a pause, and Samba's lengths and streams |
-| `commits` | a7acb7f7 | arrivals.md, commits-and-credits.md, old-disks.md | Who wrote a conflict, commits on a full primary, and what is left of old disks. It takes four scripts off the list unplayed, and loosens the simulator in two places with no verdict |
-| `kernel` | a7acb7f7 | hooks.md | Narrows mappings and `splice` through `io_uring`, and ends no row. `kernel-hooks.patch`, on the same base, is a cure by BPF that the kernel refused to load: keep it, and do not merge it |
-| `rights` | 2fc4fa57 | arrivals.md, ports.md, private-work.md, remaining-losses.md, rights.md, trust.md | Copied lock files, clock steps, set-id bits, K61, ports, and equal shapefiles |
+`kernel-hooks.patch` applies to a7acb7f7. It is [a cure by BPF](../hooks.md) that the test machine's kernel refused to load. Keep it, and do not merge it. Its other parts have landed.
 
-## What the landed replacements still owe
+## What the replacements still owe
 
-- **Arrivals:** 100,000 new seeds, of which about 2,400 have run. Writing a tree is slower than at 0ec16ca0. The simulator still excuses third sites during an adoption.
+- **Arrivals:** 96 of 100,056 [new seeds](../new-seeds.md) fail, and most are not traced. The simulator still excuses third sites during an adoption. An import takes over twice as long as at 0ec16ca0, and nobody knows why.
 - **Open files:** a silent node still changes rows, and `fs` still has circles of modules. `resume.rs` and `comeback.rs` stay, for fleets below level 5.
-- **Conflicts:** the counts of copies and records for the working month, LibreOffice and FreeCAD.
-- **Disks:** the 100 runs in a row, and the audit's seeds 91006 and 91017.
+- **Deletions:** `fs` with `file_state` has 22,355 lines of source (19,707 at 0ec16ca0), and `tree` 20,376 (16,108). Both were meant to shrink.
+- **Conflicts:** the counts of copies and records for the working month, LibreOffice and FreeCAD. A log's note should name its database's object, and not only its bytes.
+- **Disks:** the 100 runs in a row, and the audit's seeds 91006 and 91017. K9, K11, K15, K43 and the rest of K10.
+- **Tools:** K55, the rest of K61, and the ports of K54 and K86.
 - **Samba:** each save takes more rounds of the site log, which nobody has timed. The kernel's cures are untimed too.
-- **Proof:** the scripts that take any error for a refusal, the controls, the audit, the campaign, and the manual's last 15,000 words.
-  The checker's short seeds met two of its own false accusations in three runs, so play them many times before trusting them.
+- **Proof:** the scripts that take any error for a refusal, the controls, five whole runs in a row, and a whole run in 30 minutes. [The last check](../promise-checker.md#the-last-check) failed 13 of 50 seeds, and the audit 9 of 30.
+  The likeliest chance failure of a whole run is a commit of SQLite that takes over 10 s in the checker's short seeds. It needs some twenty rounds of the site log, and the cure is fewer.
+
+## Built once, and not kept
+
+These worked in a line of commits that failed CI and was lost. None of their code or measurements can be checked, so take them as leads.
+
+| For | The design | What went wrong |
+|---|---|---|
+| K9 | One site, named by a rule, fetches all history below other traffic | A vessel that was chosen in port went on fetching at sea |
+| K11 | A retired site delivers its saves, as superseded nodes do, unless it is also revoked | |
+| K15 | A start on trust logs whom it left out, and that node applies its whole log and delivers | |
+| K43, K147 | A restored site's calls wait, up to a limit, for its own newer saves once it has heard of them | It raced with the end of the restore, and a read could fail |
+| Hidden appends | The node tells an append from the size that the kernel believes | Never tested by anybody else |
+| Locks on directories | Every open of a directory takes a permit | Each listing cost a round, and could wait for a paused node |

@@ -10,7 +10,7 @@ use std::path::Path;
 use bytes::Bytes;
 use hawser_reserve::read_past_cache;
 
-const SECTOR_BYTES: u64 = 4096;
+pub(crate) const SECTOR_BYTES: u64 = 4096;
 
 /// What the file has within `range`. Where it can, it goes past the kernel's cache, which would hide rot, and from which
 /// a pass over all packs would push everything that people use.

@@ -35,7 +35,7 @@ impl Flusher {
             match woken.recv_timeout(AT_THE_LATEST) {
                 Err(RecvTimeoutError::Disconnected) => return,
                 Ok(()) if !store.0.packs.backlog().reaches(DUE) => {}
-                _ => drop(store.sync_index()),
+                _ => drop((store.store_frail(), store.sync_index())),
             }
         };
         let thread = thread::Builder::new().name("content-flush".into()).spawn(work)?;

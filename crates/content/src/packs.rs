@@ -16,11 +16,15 @@ use quick_cache::sync::Cache;
 
 use crate::disk::{is_lost_data, read_around_bad_sectors, read_in_passing, write_out};
 use crate::layout::{Kind, Layout};
+use crate::parity::{self, FrailStripe, OpenStripe, SEAL_BYTES, Seal};
 use crate::record::{self, Location, PackId, Position};
 use crate::remote::Remote;
 use crate::{Blob, BlobId, BucketState, Error, PackPiece, RemoteOptions};
 
 const MAX_OPEN_FILES: usize = 128;
+
+/// The most frail stripes that wait to be stored again. A scrub finds the rest.
+const MAX_FRAIL: usize = 64;
 
 pub struct Packs {
     layout: Arc<Layout>,
@@ -38,6 +42,8 @@ pub struct Packs {
     tail: Mutex<Tail>,
     /// What has been appended and is not yet in the index. The store flushes to keep it small.
     recent: RwLock<HashMap<BlobId, Location>>,
+    /// What reads and scans have found frail, and is still to be stored again.
+    frail: Mutex<BTreeMap<Position, FrailStripe>>,
 }
 
 /// The end that is being written.
@@ -48,6 +54,9 @@ struct Tail {
     /// So much of it was allocated before it was begun.
     allocated_bytes: u64,
     end: Position,
+    has_parity: bool,
+    /// **Its seal lies at `end` already,** and the next append writes over that. So a flush has nothing to write, and needs no room.
+    stripe: Option<OpenStripe>,
     /// Packs that have been closed since the last flush.
     unflushed: Vec<Arc<File>>,
     /// The directories of the packs that have been made since the last flush.
@@ -55,6 +64,16 @@ struct Tail {
     unindexed_bytes: u64,
     /// After a failed flush the kernel may have dropped pages and will not say so twice.
     failed: bool,
+}
+
+/// What a pack has, from some position on.
+pub struct Scanned {
+    /// The sound and the mended ones, in order.
+    pub records: Vec<(Location, Blob)>,
+    /// The stretches that hold neither such a record nor a seal.
+    pub gaps: Vec<Range<u32>>,
+    /// Whether nothing is left out because the disk or bucket did not give it.
+    pub is_whole: bool,
 }
 
 /// How much has been appended and is not yet in the index.
@@ -115,17 +134,37 @@ impl Packs {
                 begun: Instant::now(),
                 allocated_bytes: 0,
                 end,
+                has_parity: false,
+                stripe: None,
                 unflushed: Vec::new(),
                 unflushed_dirs: BTreeSet::new(),
                 unindexed_bytes: 0,
                 failed: false,
             }),
             recent: RwLock::default(),
+            frail: Mutex::default(),
         })
     }
 
     fn path(&self, pack: PackId) -> PathBuf {
         self.layout.path(pack, Kind::Pack)
+    }
+
+    /// Whether what is appended from now on gets [parity].
+    pub fn keep_parity(&self, has_parity: bool) {
+        let mut tail = self.tail.lock();
+        if std::mem::replace(&mut tail.has_parity, has_parity) != has_parity {
+            tail.end_stripe();
+        }
+    }
+
+    pub fn has_parity(&self) -> bool {
+        self.tail.lock().has_parity
+    }
+
+    /// The most that so many bytes of records would take, if they were appended now.
+    pub fn room_for(&self, bytes: u64) -> u64 {
+        if self.has_parity() { parity::with_seals(bytes) } else { bytes }
     }
 
     /// Appends a few blobs, side by side. It never waits for a flush.
@@ -134,7 +173,7 @@ impl Packs {
     pub fn append(&self, blobs: &[Blob], ballast: Option<&Ballast>) -> io::Result<Backlog> {
         let mut tail = self.tail.lock();
         tail.check()?;
-        if tail.end.offset + blobs.iter().map(record::length).sum::<u32>() > self.pack_bytes {
+        if tail.length_with(blobs) > self.pack_bytes.into() {
             tail.close();
         }
         match (self.append_to(&mut tail, blobs), ballast) {
@@ -151,7 +190,7 @@ impl Packs {
     pub fn append_to_piece(&self, blobs: &[Blob], pieces: &Ballast) -> io::Result<Option<Backlog>> {
         let mut tail = self.tail.lock();
         tail.check()?;
-        if u64::from(tail.end.offset + blobs.iter().map(record::length).sum::<u32>()) > tail.allocated_bytes {
+        if tail.length_with(blobs) > tail.allocated_bytes {
             if pieces.bytes() == 0 {
                 return Ok(None);
             }
@@ -188,20 +227,34 @@ impl Packs {
             Some(file) => Arc::clone(file),
             None => self.begin(tail, |path| File::create(path))?,
         };
-        let mut end = tail.end;
-        let place = |blob| {
-            let location = Location::of(blob, end);
-            end.offset += location.bytes;
-            (location, record::header(blob, location.at))
-        };
-        let records: Vec<_> = blobs.iter().map(place).collect();
-        let parts = records.iter().zip(blobs).flat_map(|((_, header), blob)| [&header[..], &blob.data]);
+        let (mut end, mut stripe, mut records) = (tail.end, tail.stripe.clone(), Vec::new());
+        for blob in blobs {
+            let (location, header) = (Location::of(blob, end), record::header(blob, end));
+            if tail.has_parity {
+                let stripe = stripe.get_or_insert_with(|| OpenStripe::new(end));
+                stripe.add(&header);
+                stripe.add(&blob.data);
+            }
+            let seal = stripe.take_if(|it| it.is_full()).map(|it| it.seal()).unwrap_or_default();
+            end.offset += location.bytes + seal.len() as u32;
+            records.push((location, header, seal));
+        }
+        let last_seal = stripe.as_ref().map(OpenStripe::seal).unwrap_or_default();
+        let parts =
+            records.iter().zip(blobs).flat_map(|((_, header, seal), blob)| [&header[..], &blob.data, seal]);
+        let parts = parts.chain([&last_seal[..]]).filter(|part| !part.is_empty()).map(IoSlice::new);
         // If this fails half-way, the next record overwrites what it left.
-        write_all_at(&file, &mut Vec::from_iter(parts.map(IoSlice::new)), tail.end.offset.into())?;
+        if let Err(error) = write_all_at(&file, &mut Vec::from_iter(parts), tail.end.offset.into()) {
+            let put_back = |stripe: &OpenStripe| file.write_all_at(&stripe.seal(), tail.end.offset.into());
+            if let Some(Err(error)) = tail.stripe.as_ref().map(put_back) {
+                tracing::warn!(%error, "the latest content may be left without parity");
+            }
+            return Err(error);
+        }
         let mut recent = self.recent.write();
-        recent.extend(blobs.iter().zip(&records).map(|(blob, (location, _))| (blob.id, *location)));
+        recent.extend(blobs.iter().zip(&records).map(|(blob, (location, ..))| (blob.id, *location)));
         tail.unindexed_bytes += u64::from(end.offset - tail.end.offset);
-        tail.end = end;
+        (tail.end, tail.stripe) = (end, stripe);
         Ok(Backlog { bytes: tail.unindexed_bytes, blobs: recent.len() })
     }
 
@@ -226,6 +279,7 @@ impl Packs {
         // Opened first: running out of descriptors is no failed flush.
         let dirs: Vec<_> = tail.unflushed_dirs.iter().map(File::open).collect::<io::Result<_>>()?;
         tail.unflushed_dirs.clear();
+        tail.end_stripe();
         let files: Vec<_> =
             std::mem::take(&mut tail.unflushed).into_iter().chain(tail.file.clone()).collect();
         let through = tail.end;
@@ -286,7 +340,7 @@ impl Packs {
         let blob = self.read_with(location, |remote, range| {
             let is_up = remote.state() != BucketState::Down;
             let answer = is_up.then(|| remote.try_get(location.at.pack, Some(range)).ok()).flatten();
-            has_answered = answer.is_some();
+            has_answered &= answer.is_some();
             answer?
         })?;
         if has_answered { Ok(blob) } else { Err(Error::BucketDown) }
@@ -295,7 +349,7 @@ impl Packs {
     fn read_with(
         &self,
         location @ Location { at, bytes, .. }: Location,
-        fetch: impl FnOnce(&Remote, Range<u64>) -> Option<Vec<u8>>,
+        mut fetch: impl FnMut(&Remote, Range<u64>) -> Option<Vec<u8>>,
     ) -> io::Result<Option<Blob>> {
         if location.is_nowhere() {
             return Ok(None);
@@ -304,7 +358,57 @@ impl Packs {
         // Asked again, since the pack may have moved just then.
         let range = u64::from(at.offset)..u64::from(at.offset) + u64::from(bytes);
         let record = local.or_else(|| fetch(self.remote_of(at.pack)?, range));
-        Ok(record.and_then(|record| record::decode(&record.into(), at)).filter(|blob| !blob.is_stand_in()))
+        let blob = match record.map(|record| record::decode(&record.into(), at)) {
+            Some(Some(blob)) => Some(blob),
+            None if self.is_remote(at.pack) => None,
+            _ => {
+                let stripes = self.mend_with(at.pack, location.place(), fetch)?;
+                self.note_frail(&stripes);
+                let mut records = stripes.iter().flat_map(FrailStripe::records);
+                records.find(|(found, _)| found.at == at).map(|(_, blob)| blob)
+            }
+        };
+        Ok(blob.filter(|blob| !blob.is_stand_in()))
+    }
+
+    /// The stripes that touch `stretch`, are damaged, and can be mended. It may wait for the bucket.
+    pub fn mend(&self, pack: PackId, stretch: Range<u32>) -> io::Result<Vec<FrailStripe>> {
+        self.mend_with(pack, stretch, |remote, range| remote.get(pack, Some(range)))
+    }
+
+    fn mend_with(
+        &self,
+        pack: PackId,
+        stretch: Range<u32>,
+        fetch: impl FnOnce(&Remote, Range<u64>) -> Option<Vec<u8>>,
+    ) -> io::Result<Vec<FrailStripe>> {
+        let Range { start, end } = parity::reach(&stretch);
+        let bytes = match read_in_passing(&self.path(pack), start.into()..end.into()) {
+            Err(error) if is_lost_data(&error) => {
+                let range = start.into()..self.length(pack)?.min(end.into());
+                let remote = self.remote_of(pack).filter(|_| !range.is_empty());
+                remote.and_then(|remote| fetch(remote, range)).unwrap_or_default().into()
+            }
+            read => read?,
+        };
+        Ok(FrailStripe::all_in(&bytes, Position { pack, offset: start }, &stretch))
+    }
+
+    fn note_frail(&self, stripes: &[FrailStripe]) {
+        let mut frail = self.frail.lock();
+        let room = MAX_FRAIL.saturating_sub(frail.len());
+        for stripe in stripes.iter().take(room) {
+            frail.entry(stripe.start).or_insert_with(|| stripe.clone());
+        }
+    }
+
+    pub fn has_frail(&self) -> bool {
+        !self.frail.lock().is_empty()
+    }
+
+    /// One of the stripes that reads and scans have found frail.
+    pub fn take_frail(&self) -> Option<FrailStripe> {
+        self.frail.lock().pop_first().map(|(_, stripe)| stripe)
     }
 
     /// The name and level in the header of a record on this disk that cannot be read, if it has one.
@@ -326,9 +430,8 @@ impl Packs {
         }
     }
 
-    /// The sound records from `from` to the end of its pack, as the disk has them and not the kernel's cache.
-    /// Also whether the disk or bucket gave all that it was asked for.
-    pub fn scan(&self, from: Position) -> io::Result<(impl Iterator<Item = (Location, Blob)> + use<>, bool)> {
+    /// The records from `from` to the end of its pack, as the disk has them and not the kernel's cache.
+    pub fn scan(&self, from: Position) -> io::Result<Scanned> {
         let (bytes, is_whole) = match File::open(self.path(from.pack)) {
             Ok(file) => {
                 hawser_reserve::forget_cache(&file)?;
@@ -343,7 +446,35 @@ impl Packs {
                 (bytes, is_whole)
             }
         };
-        Ok((record::scan(bytes.into(), from), is_whole))
+        let (whole, seals) = (from.offset..from.offset + bytes.len() as u32, Seal::all_in(&bytes, from));
+        let bytes = Bytes::from(bytes);
+        let mut records = Vec::from_iter(record::scan(bytes.clone(), from));
+        let gaps_in = |records: &[(Location, Blob)]| {
+            let records = records.iter().map(|(location, _)| location.place());
+            parity::gaps(whole.clone(), records.chain(seals.iter().map(Seal::place)).collect())
+        };
+        for gap in gaps_in(&records) {
+            if seals.iter().any(|seal| parity::reach(&gap).contains(&seal.place().start)) {
+                let stripes = self.mend(from.pack, gap.clone())?;
+                self.note_frail(&stripes);
+                let is_lacking = |it: &Location| gap.start <= it.at.offset && it.place().end <= gap.end;
+                records
+                    .extend(stripes.iter().flat_map(FrailStripe::records).filter(|(it, _)| is_lacking(it)));
+            }
+        }
+        // A power cut may leave records without their seal, and a later save may come to rest on them.
+        let guarded = seals.iter().filter_map(|seal| seal.guarded(&bytes, from)).collect();
+        for Range { start, end } in parity::gaps(whole.clone(), guarded) {
+            if end - start <= parity::REACH_BYTES {
+                let stretch = &bytes[(start - from.offset) as usize..(end - from.offset) as usize];
+                self.note_frail(&[FrailStripe::unguarded(Position { offset: start, ..from }, stretch)]);
+            }
+        }
+        records.sort_by_key(|(location, _)| location.at);
+        let gaps = gaps_in(&records);
+        // What a bucket did not give may lie beyond the end.
+        let is_whole = is_whole || gaps.is_empty() && u64::from(whole.end) >= self.length(from.pack)?.max(1);
+        Ok(Scanned { records, gaps, is_whole })
     }
 
     /// Each piece of the first `length` bytes of a pack, with what there is within its reach. It may wait for the bucket.
@@ -516,7 +647,21 @@ impl Tail {
         Ok(())
     }
 
+    /// How long the pack would be at the most, with `blobs`.
+    fn length_with(&self, blobs: &[Blob]) -> u64 {
+        let bytes = blobs.iter().map(|blob| u64::from(record::length(blob))).sum();
+        let last_seal = self.stripe.as_ref().map_or(0, |_| SEAL_BYTES);
+        u64::from(self.end.offset + last_seal)
+            + if self.has_parity { parity::with_seals(bytes) } else { bytes }
+    }
+
+    /// Leaves its seal where it is.
+    fn end_stripe(&mut self) {
+        self.end.offset += self.stripe.take().map_or(0, |_| SEAL_BYTES);
+    }
+
     fn close(&mut self) {
+        self.stripe = None;
         if let Some(file) = self.file.take() {
             self.unflushed.push(file);
             self.allocated_bytes = 0;

@@ -27,6 +27,10 @@ impl PackPiece {
         self.0.pack
     }
 
+    pub(crate) fn start(self) -> Position {
+        self.0
+    }
+
     /// Where in the pack its records can lie.
     pub(crate) fn reach(self) -> Range<u64> {
         self.0.offset.into()..self.0.offset.saturating_add(PIECE_BYTES + record::MAX_BYTES).into()

@@ -7,6 +7,8 @@
 //! The checksum covers the header, the data and the record's own position. So a scan can find its
 //! way past a torn or damaged record, and is not misled by a pack that somebody saved as a file.
 
+use std::ops::Range;
+
 use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +48,11 @@ impl Location {
     /// For a blob that belongs with this one, and of which no record has been found.
     pub fn nowhere(self) -> Self {
         Self { bytes: 0, ..self }
+    }
+
+    /// The offsets that it takes in its pack.
+    pub fn place(self) -> Range<u32> {
+        self.at.offset..self.at.offset + self.bytes
     }
 
     pub fn is_nowhere(self) -> bool {
@@ -91,7 +98,8 @@ pub fn scan(mut bytes: Bytes, mut at: Position) -> impl Iterator<Item = (Locatio
     std::iter::from_fn(move || {
         while !bytes.is_empty() {
             let found = decode(&bytes, at).map(|blob| (Location::of(&blob, at), blob));
-            let step = found.as_ref().map_or(1, |(location, _)| location.bytes);
+            let to_next = || 1 + memchr::memchr(START[0], &bytes[1..]).unwrap_or(bytes.len() - 1) as u32;
+            let step = found.as_ref().map_or_else(to_next, |(location, _)| location.bytes);
             bytes.advance(step as usize);
             at.offset += step;
             if found.is_some() {

@@ -12,7 +12,7 @@ use parking_lot::RwLock;
 use crate::blob::Node;
 use crate::index::Index;
 use crate::layout::Layout;
-use crate::packs::Packs;
+use crate::packs::{Packs, Scanned};
 use crate::record::{self, Location, PackId, Position};
 use crate::remote::Remote;
 use crate::{BlobId, Error, RemoteOptions, Result, forgotten, list, mark_as_copy};
@@ -204,14 +204,20 @@ fn catch_up(index: &Index, packs: &Packs, checkpoint: Position) -> Result<()> {
         let beginning = Position { pack, offset: 0 };
         let from = if packs.is_unread(pack) { beginning } else { beginning.max(checkpoint) };
         is_scanning_again |= packs.is_unread(pack);
-        let (records, is_whole) = packs.scan(from)?;
-        let records = records.filter(|(_, blob)| !blob.is_stand_in());
-        let records = Vec::from_iter(records.map(|(location, blob)| (blob.id, location)));
+        let Scanned { records, gaps: unsound, is_whole } = packs.scan(from)?;
+        let (stand_ins, records): (Vec<_>, Vec<_>) =
+            records.into_iter().partition(|(_, blob)| blob.is_stand_in());
+        gaps.extend(stand_ins.into_iter().map(|(location, _)| location));
+        let records = Vec::from_iter(records.into_iter().map(|(location, blob)| (blob.id, location)));
         if !is_whole {
             tracing::warn!(pack = pack.0, "part of a pack cannot be read; check the disk or bucket");
             unread.insert(pack);
         }
-        gaps.extend(gaps_between(from, &records, packs.length(pack)?));
+        gaps.extend(unsound.into_iter().map(|gap| Location {
+            at: Position { pack, offset: gap.start },
+            bytes: (gap.end - gap.start).min(record::MAX_BYTES),
+            level: 0,
+        }));
         let (chunks, more): (Vec<_>, Vec<_>) = records.into_iter().partition(|(_, at)| at.level == 0);
         index.insert(&chunks, None)?;
         lists.extend(more);
@@ -259,18 +265,6 @@ fn catch_up(index: &Index, packs: &Packs, checkpoint: Position) -> Result<()> {
         }
         Ok(())
     })
-}
-
-/// The beginning of each stretch of a pack that has none of its `records`.
-fn gaps_between(from: Position, records: &[(BlobId, Location)], length: u64) -> Vec<Location> {
-    let (mut gaps, mut at) = (Vec::new(), from);
-    for (start, bytes) in records.iter().map(|(_, it)| (it.at.offset, it.bytes)).chain([(length as u32, 0)]) {
-        if start > at.offset {
-            gaps.push(Location { at, bytes: (start - at.offset).min(record::MAX_BYTES), level: 0 });
-        }
-        at.offset = start + bytes;
-    }
-    gaps
 }
 
 #[cfg(test)]

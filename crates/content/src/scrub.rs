@@ -3,13 +3,14 @@
 //! A scrub reads the packs from end to end, and notes the stretches that hold no sound blob. Then it reads the index from
 //! end to end. **Only the entries that point into such a stretch, or past the end of their pack, are read one by one,** and so is
 //! one for each pack, in case the whole file is another. So a torn record that nothing needs is no damage, and a pack that has gone is.
-//! A blob that the disk has lost, and that can still be read from memory, is stored again.
+//! A blob that the disk has lost, and that can still be read from memory or mended by [parity](crate::parity), is stored again.
 
 use std::ops::Range;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::parity::{self, FrailStripe, Seal};
 use crate::record::{Location, PackId, Position};
 use crate::{BlobId, Error, Purpose, Result, Store, crew};
 
@@ -44,7 +45,7 @@ pub struct Scrubbed {
     pub bytes: u64,
     /// Those that are damaged. They are among [`Store::damaged`] too.
     pub damaged: Vec<BlobId>,
-    /// How many the disk had lost, and have been stored again from memory.
+    /// How many the disk had lost, and have been stored again from memory or parity.
     pub rescued: u64,
     /// What it has cost the disk.
     pub read_bytes: u64,
@@ -72,7 +73,7 @@ impl Store {
             self.sync()?;
             tracing::warn!(
                 blobs = done.rescued,
-                "the disk has lost content, which was stored again from memory"
+                "the disk has lost content, which was stored again from memory or parity"
             );
         }
         Ok(done)
@@ -94,7 +95,8 @@ impl Store {
                     }
                 }
             } else if let Some(pack) = packs.first_from(place.pack) {
-                done.read_bytes += SEEK_BYTES + u64::from(self.scrub_pack(pack, &mut place)?);
+                done.read_bytes +=
+                    SEEK_BYTES + u64::from(self.scrub_pack(pack, &mut place, &mut done.rescued)?);
                 (place.pack, place.percent) = (PackId(pack.0 + 1), packs.percent_before(pack));
             } else {
                 // On a full disk the newest blobs stay out of the index, and are left for another time.
@@ -107,32 +109,59 @@ impl Store {
     }
 
     /// Returns its length.
-    fn scrub_pack(&self, pack: PackId, place: &mut ScrubPlace) -> Result<u32> {
+    fn scrub_pack(&self, pack: PackId, place: &mut ScrubPlace, rescued: &mut u64) -> Result<u32> {
         let (packs, end) = (&self.0.packs, self.0.packs.end());
         let length = if end.pack == pack { end.offset } else { packs.length(pack)? as u32 };
-        let sound = Mutex::new(vec![(length, length)]);
+        let sound = Mutex::new(Vec::new());
         crew::share(crew::size(), packs.read_pieces(pack, length), |(piece, bytes)| {
-            let mut runs = Vec::new();
-            for (Location { at, bytes, .. }, _) in piece.records(bytes?).filter(|(_, it)| it.open().is_ok()) {
+            let (bytes, mut runs) = (bytes?, Vec::<Range<u32>>::new());
+            let seals = Seal::all_in(&bytes, piece.start());
+            for (location, _) in piece.records(bytes).filter(|(_, it)| it.open().is_ok()) {
                 match runs.last_mut() {
-                    Some((_, end)) if *end == at.offset => *end += bytes,
-                    _ => runs.push((at.offset, at.offset + bytes)),
+                    Some(run) if run.end == location.at.offset => run.end += location.bytes,
+                    _ => runs.push(location.place()),
                 }
             }
+            runs.extend(seals.iter().filter(|seal| seal.is_sound).map(Seal::place));
             sound.lock().extend(runs);
             Ok(())
         })?;
-        let (mut sound, mut offset) = (sound.into_inner(), 0);
-        sound.sort_unstable();
-        for (start, end) in sound {
-            if offset < start {
-                // It may have been deleted, and would take later saves with it.
-                packs.close(pack);
-                place.doubt(Position { pack, offset }..Position { pack, offset: start });
+        for gap in parity::gaps(0..length, sound.into_inner()) {
+            // It may have been deleted, and would take later saves with it.
+            packs.close(pack);
+            place.doubt(Position { pack, offset: gap.start }..Position { pack, offset: gap.end });
+            for stripe in packs.mend(pack, gap)? {
+                let _alone = self.0.reclaiming.lock();
+                *rescued += u64::from(self.store_again(&stripe)?);
             }
-            offset = offset.max(end);
         }
         Ok(length)
+    }
+
+    /// Stores again what reads and scans have found frail, unless the store is being reclaimed.
+    pub(crate) fn store_frail(&self) -> Result<()> {
+        while self.0.packs.has_frail()
+            && let Some(_alone) = self.0.reclaiming.try_lock()
+            && let Some(stripe) = self.0.packs.take_frail()
+        {
+            let is_worth_it = stripe.has_lost_bytes || self.0.packs.has_parity();
+            if is_worth_it && self.store_again(&stripe)? && stripe.has_lost_bytes {
+                let pack = stripe.start.pack.0;
+                tracing::warn!(pack, "the disk has lost content, which was stored again from parity");
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves all that is needed of `stripe`, whose parity is spent, and returns whether there was any. The caller keeps sweeps out.
+    fn store_again(&self, stripe: &FrailStripe) -> Result<bool> {
+        let mut needed = Vec::new();
+        for (location, blob) in stripe.records() {
+            if self.locate(blob.id)? == Some(location) && blob.open().is_ok() {
+                needed.push(blob);
+            }
+        }
+        self.append(&needed, Purpose::Repair).map(|()| !needed.is_empty())
     }
 
     fn scrub_entry(

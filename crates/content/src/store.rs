@@ -165,6 +165,12 @@ impl Store {
         Self(self.0.clone(), self.1.clone(), InOutage::Fails)
     }
 
+    /// Whether what is stored from now on gets parity, which mends one bad sector in about 64 KiB, and takes up to a sixteenth more room.
+    /// It is for a node whose copy may be the only one. Packs that have parity are mended either way.
+    pub fn keep_parity(&self, has_parity: bool) {
+        self.0.packs.keep_parity(has_parity);
+    }
+
     /// Keeps `content` from being reclaimed. Pin first, then ask whether it is here.
     pub fn pin(&self, content: Content) -> Pin {
         self.pin_blob(content.into())

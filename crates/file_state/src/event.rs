@@ -63,6 +63,10 @@ pub enum Event {
     Release(HandleId),
     /// That handle's program has gone without closing it, as a Samba client may.
     Abandon(HandleId),
+    /// That handle reads the file, with whatever others have written.
+    Read(HandleId),
+    /// Whether that handle's writes may be meant for another version than the one that it has. While they may, nothing finishes them.
+    Doubt(HandleId, bool),
     /// The staged writes are to be made durable, though none of their programs has asked.
     Flush,
     /// The site is to hold the file until that handle is finished, though it may have written nothing.

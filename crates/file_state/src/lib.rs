@@ -79,6 +79,13 @@ impl FileState {
             Event::FinishAll => self.finish(Some(now), &Vec::from_iter(self.writers.keys().copied())),
             Event::Release(handle) => self.release(now, handle),
             Event::Abandon(handle) => self.abandon(now, handle),
+            Event::Read(handle) => {
+                let others = self.writers.iter_mut().filter(|(id, it)| **id != handle && it.is_unfinished());
+                others.for_each(|(_, it)| it.may_be_known = true);
+            }
+            Event::Doubt(handle, is_doubted) => {
+                self.writers.entry(handle).or_default().is_doubted = is_doubted
+            }
             Event::Flush => self.request(false, false),
             Event::Hold(handle) => {
                 let writer = self.writers.entry(handle).or_default();
@@ -168,6 +175,11 @@ impl FileState {
     /// Whether it has changed only some records in that time, and has not set out to write the whole file.
     pub fn keeps_records(&self, handle: HandleId) -> bool {
         self.writers.get(&handle).is_some_and(Writer::keeps_records)
+    }
+
+    /// Whether another handle has read the file since those writes, or can tell them by its length.
+    pub fn may_be_known(&self, handle: HandleId) -> bool {
+        self.writers.get(&handle).is_some_and(|it| it.may_be_known)
     }
 
     /// The handles for whose sake the site holds the file.
@@ -316,7 +328,8 @@ impl FileState {
     /// The writes of `handles` are whole. A program has said so at `asked_at`, if at all.
     fn finish(&mut self, asked_at: Option<Instant>, handles: &[HandleId]) {
         let (mut has_written, mut is_staged) = (false, false);
-        for (_, writer) in self.writers.iter_mut().filter(|(id, it)| handles.contains(id) && it.is_active()) {
+        let is_meant = |id: &HandleId, it: &Writer| handles.contains(id) && it.is_active() && it.can_finish();
+        for (_, writer) in self.writers.iter_mut().filter(|(id, it)| is_meant(id, it)) {
             has_written = true;
             is_staged |= writer.is_staged;
             if writer.is_staged { writer.word = Word::Finished } else { writer.reset() }
@@ -337,8 +350,9 @@ impl FileState {
     }
 
     fn release(&mut self, now: Instant, handle: HandleId) {
-        let is_refused = self.refusal(handle, false).is_some();
+        let lacks_write = self.refusal(handle, false).is_some();
         let Some(writer) = self.writers.get_mut(&handle) else { return };
+        let is_refused = lacks_write || !writer.can_finish();
         (writer.is_released, writer.has_failed) = (true, writer.has_failed || is_refused);
         match writer.has_failed {
             true if writer.is_staged || is_refused => self.give_up(handle),

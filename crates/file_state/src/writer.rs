@@ -73,6 +73,8 @@ pub(crate) struct Writer {
     pub is_page: bool,
     /// Another handle has changed records beside its own.
     pub has_partner: bool,
+    /// See [`crate::FileState::may_be_known`].
+    pub may_be_known: bool,
     pub first_closed_at: Option<Instant>,
     /// A close has turned out not to be the last, as with the children of `script > file`. Nor need the next be.
     pub outlives_closes: bool,
@@ -80,6 +82,8 @@ pub(crate) struct Writer {
     /// Its program has been told that its writes are not saved, or some have been thrown away.
     pub has_failed: bool,
     pub is_released: bool,
+    /// See [`crate::Event::Doubt`].
+    pub is_doubted: bool,
 }
 
 impl Writer {
@@ -106,6 +110,7 @@ impl Writer {
             (Write::At(range), Extent::FirstRecord(end)) if range.start == end => Extent::FromStart,
             (_, extent) => extent,
         };
+        self.may_be_known |= !matches!(write, Write::At(range) if range.end <= size);
         self.is_page = matches!(write, Write::Page(_));
         self.refused = self.refused.take().and_then(|shortfall| shortfall.less(write));
         self.has_failed &= self.is_page;
@@ -114,7 +119,7 @@ impl Writer {
 
     /// Nothing that it has written is in doubt any more.
     pub fn reset(&mut self) {
-        *self = Self { is_released: self.is_released, ..Self::default() };
+        *self = Self { is_released: self.is_released, is_doubted: self.is_doubted, ..Self::default() };
     }
 
     /// All that is staged has been saved, and the site holds the result.
@@ -138,12 +143,19 @@ impl Writer {
         self.change >= Change::Grown && self.word != Word::Finished
     }
 
+    /// Whether anybody's word can make its writes whole.
+    pub fn can_finish(&self) -> bool {
+        !self.is_doubted || self.change == Change::Nothing
+    }
+
     pub fn began_afresh(&self) -> bool {
         matches!(self.extent, Extent::Emptied | Extent::Created)
     }
 
     pub fn keeps_records(&self) -> bool {
-        self.change >= Change::Grown && matches!(self.extent, Extent::Records | Extent::FirstRecord(_))
+        self.change >= Change::Grown
+            && matches!(self.extent, Extent::Records | Extent::FirstRecord(_))
+            && self.can_finish()
     }
 
     /// Whether it has changed some records in the middle, which shows that the file consists of such.
@@ -153,6 +165,6 @@ impl Writer {
 
     /// Whether its release is probably on the way. The kernel sends that only after `close` has returned.
     pub fn may_have_ended(&self) -> bool {
-        matches!(self.word, Word::Closed | Word::Unlocked) && !self.outlives_closes
+        matches!(self.word, Word::Closed | Word::Unlocked) && !self.outlives_closes && self.can_finish()
     }
 }

@@ -20,7 +20,7 @@ use crate::editors::Editors;
 use crate::editors::strays::copy_strayed_edits;
 use crate::error::Cause;
 use crate::in_use::guard::Guard;
-use crate::in_use::watch::LockFiles;
+use crate::in_use::marks::LockFiles;
 use crate::locks::claims::{AskForUses, Claims};
 use crate::locks::lost::Program;
 use crate::locks::mappings::lock_mappings;
@@ -43,6 +43,7 @@ use crate::samba::Documents;
 use crate::samba::clients::Clients;
 use crate::samba::news::Watchers;
 use crate::samba::resumptions::Attempts;
+use crate::samba::rewrites::StreamTable;
 use crate::sqlite::{IndexMemory, clear_up_after_dead_nodes};
 use crate::{AskNeighbours, Errno, Gate, Result};
 
@@ -96,6 +97,7 @@ pub(crate) struct Shared {
     pub watchers: Watchers,
     pub documents: Mutex<Documents>,
     pub attempts: Attempts,
+    pub streams: StreamTable,
     pub change_times: Mutex<ChangeTimes>,
     pub append_runs: Mutex<Runs>,
     pub threads: Threads,
@@ -166,6 +168,7 @@ impl FileSystem {
             watchers: Watchers::default(),
             documents: Mutex::default(),
             attempts: Attempts::default(),
+            streams: StreamTable::default(),
             change_times: Mutex::new(ChangeTimes::new()),
             append_runs: Mutex::new(Runs::new()),
             threads: Threads::new(),

@@ -24,7 +24,7 @@ use hawser_content::Purpose;
 use hawser_model::Name;
 use hawser_replica::{Command, Refusal, Reply};
 use hawser_site::Site;
-use hawser_tree::{CallError, placeholder};
+use hawser_tree::{CallError, Imported, Ino, Item, Shipment, may_be_part_of_database, placeholder};
 use tokio::sync::{mpsc, watch};
 
 pub use header::{TAR_BLOCK_BYTES, tar_header};
@@ -170,12 +170,27 @@ async fn load(
             };
             outcomes = replies.into_iter();
         }
+        for file in
+            batches.iter().flat_map(|batch| &batch.shipments).flat_map(|it| parts_of_databases(site, it))
+        {
+            site.note_logs(owner.0, &file).await;
+        }
         batches.drain(..).for_each(|batch| account(ledger, batch, owner, &mut outcomes));
         progress.send_replace(ledger.counts.clone());
         let before = std::mem::replace(&mut position, site.view().position());
         at_once = if position.0 - before.0 > 1 { 1 } else { (at_once + 1).min(BATCHES_AT_ONCE) };
     }
     Ok(())
+}
+
+/// The files of a shipment that may be a database or its log, as far as the tree shows them.
+fn parts_of_databases(site: &Site, Shipment { directory, goods, .. }: &Shipment) -> Vec<Item> {
+    let rows = site.view();
+    let find = |thing: &Imported| {
+        let dir = directory.iter().try_fold(Ino::ROOT, |dir, name| Some(rows.lookup(dir, name).ok()?.ino))?;
+        rows.lookup(dir, &thing.name).ok().filter(|it| it.body == thing.body)
+    };
+    goods.iter().filter(|it| may_be_part_of_database(&it.name, &it.body)).filter_map(find).collect()
 }
 
 fn account(

@@ -7,10 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::barrier::hash;
 use crate::nt_acl::NT_ACL;
+use crate::privileges::SET_GID;
 use crate::{ACCESS_ACL, AttrChange, Attrs, DEFAULT_ACL};
 
 /// The bits of a mode that give nobody but the owner anything.
 const HARMLESS: u16 = 0o1700;
+
+const RUN_BY_GROUP: u16 = 0o010;
 
 /// Changes of attributes, of which some are to the owner, the group, the mode or an access list.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +78,14 @@ impl AccessChange {
             changes.push(limit(attrs));
         }
         changes
+    }
+
+    /// What goes with it on a file that has been [entrusted](crate::Action::Entrust): a new group gets no set-id bit that its author did not mean.
+    /// The bit does nothing until the group may run the file, and a `chgrp` leaves it alone until then. So that counts too.
+    pub fn limit_for_new_group(&self) -> Option<AttrChange> {
+        let names_group = self.changes.iter().any(|change| matches!(change, AttrChange::Gid(_)));
+        let unmeant = [SET_GID, RUN_BY_GROUP].into_iter().find(|bit| self.meant.mode & bit == 0)?;
+        names_group.then_some(AttrChange::LimitMode(!unmeant))
     }
 }
 

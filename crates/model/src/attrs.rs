@@ -102,7 +102,8 @@ impl Attrs {
         }
     }
 
-    pub(crate) fn nt_acl(&self) -> Option<(&[u8], &[u8])> {
+    /// Its Windows access list, without the time at which Samba stored that.
+    pub fn nt_acl(&self) -> Option<(&[u8], &[u8])> {
         self.xattrs.get(NT_ACL).map(|value| without_time(value))
     }
 

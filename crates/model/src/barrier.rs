@@ -3,11 +3,11 @@
 //! A file of mode 0644 is private if it lies in a directory of mode 0700. So operations say which such
 //! directories their author passed, and the rules see to it that nobody else takes work out from under them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ACCESS_ACL, Attrs, codec};
+use crate::{ACCESS_ACL, Attrs, Lamport, codec};
 
 /// The most barriers of one path that are told apart.
 const MAX_ON_A_PATH: usize = 16;
@@ -40,7 +40,13 @@ pub enum Barrier {
         /// A hash of whom else they admit.
         readers: [u8; 8],
     },
+    /// A directory's barrier that stands again after a [lapse](Lapses): a hash of it, and of when that began. Whoever knew
+    /// the barrier only from before has not passed this. It is only ever in a [`Passage`], beside the barrier itself.
+    Renewed([u8; 8]),
 }
+
+/// The barriers that have at some time stopped protecting what is in a directory, and when each last did.
+pub type Lapses = BTreeMap<Barrier, Lamport>;
 
 /// A set of barriers.
 pub type Barriers = BTreeSet<Barrier>;
@@ -87,6 +93,18 @@ impl Barrier {
         idle
     }
 
+    /// The barriers that are `standing`, and a [renewal](Self::Renewed) for each of them that has lapsed before.
+    pub fn with_renewals(mut standing: Barriers, lapses: &Lapses) -> Barriers {
+        let renewed = lapses.iter().filter(|(barrier, _)| standing.contains(barrier));
+        standing.extend(Vec::from_iter(renewed.map(|lapse| Self::Renewed(hash(&lapse)))));
+        standing
+    }
+
+    /// Whether it is a [renewal](Self::Renewed).
+    pub fn is_renewal(&self) -> bool {
+        matches!(self, Self::Renewed(_))
+    }
+
     /// Whether it is known to admit this user. Where there is an access list, the hash does not tell.
     pub fn surely_admits(self, uid: u32, groups: &[u32]) -> bool {
         let shared = |owner| groups.iter().map(move |group| Attrs::new(0o750, owner, *group));
@@ -94,11 +112,19 @@ impl Barrier {
             Self::Directory(_) => {
                 shared(uid).chain([Attrs::new(0o700, uid, 0)]).any(|it| it.barrier() == Some(self))
             }
+            Self::Renewed(_) => false,
             Self::Owner(owner) => owner == uid,
             Self::File { owner, .. } => {
                 owner == uid || shared(owner).any(|it| it.file_barrier() == Some(self))
             }
         }
+    }
+}
+
+/// Adds `more` to `lapses`. Of two of one barrier, the later counts.
+pub fn add_lapses(lapses: &mut Lapses, more: impl IntoIterator<Item = (Barrier, Lamport)>) {
+    for (barrier, at) in more {
+        lapses.entry(barrier).and_modify(|known| *known = at.max(*known)).or_insert(at);
     }
 }
 
@@ -150,7 +176,7 @@ impl Passage {
     }
 
     pub(crate) fn is_valid(&self) -> bool {
-        self.left.len() <= MAX_BARRIERS && self.entered.len() <= MAX_ON_A_PATH
+        self.left.len() <= MAX_BARRIERS && self.entered.len() <= 2 * MAX_ON_A_PATH
     }
 }
 

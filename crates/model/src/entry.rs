@@ -152,6 +152,7 @@ impl Entry {
             Action::Conceal(barriers) | Action::Confine(barriers) => {
                 require(barriers.len() <= MAX_BARRIERS, EntryError::Attrs)
             }
+            Action::Lapse(lapses) => require(lapses.len() <= MAX_BARRIERS, EntryError::Attrs),
             Action::ReplaceAttrs(attrs) => require(attrs.is_valid(), EntryError::Attrs),
             Action::Move { passage, .. } | Action::Guard { passage, .. } => {
                 require(passage.is_valid(), EntryError::Attrs)
@@ -177,10 +178,14 @@ impl Entry {
             | Action::Reviewed
             | Action::Yield
             | Action::Entrust(_)
+            | Action::WrittenBy { .. }
+            | Action::InLayer(_)
             | Action::NoteLoss { .. }
             | Action::Stored
             | Action::Dropped
             | Action::Missing
+            | Action::Lapsed
+            | Action::RepeatOf(_)
             | Action::Lack { .. }
             | Action::Abandon
             | Action::Absent(_)

@@ -35,7 +35,7 @@ pub use acl::{ACCESS_ACL, Acl, DEFAULT_ACL};
 pub use added::Added;
 pub use after::{After, EntryRef, MAX_PRECEDENTS, UNIT_XATTR, Unit};
 pub use attrs::{AttrChange, Attrs, MAX_XATTR_NAME_BYTES, MAX_XATTR_VALUE_BYTES, is_linux_xattr};
-pub use barrier::{Barrier, Barriers, MAX_BARRIERS, Passage};
+pub use barrier::{Barrier, Barriers, Lapses, MAX_BARRIERS, Passage, add_lapses};
 pub use body::{Body, Content, ContentId, Kind, MAX_SYMLINK_BYTES, Special};
 pub use entry::{Entry, EntryError, MAX_OPS_PER_ENTRY, Moment, Sealed};
 pub use fleet::{BadSiteName, FleetChange, FleetId, Genesis, Member, SiteKey, SiteName};
@@ -54,7 +54,7 @@ pub use rule::{
 };
 pub use time::Time;
 pub use xattr_change::XattrChange;
-pub use xattr_values::{ValueChange, ValueId, holds_values};
+pub use xattr_values::{ValueChange, ValueId, holds_values, marked as marked_xattr, xattr_copy_name};
 
 /// Stands for the author of a change where nothing says who that was. Linux gives this number to no user.
 pub const UNKNOWN_USER: u32 = u32::MAX;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessChange, Added, After, AttrChange, Attrs, Barriers, Body, Lamport, Name, ObjectId, Passage,
+    AccessChange, Added, After, AttrChange, Attrs, Barriers, Body, Lamport, Lapses, Name, ObjectId, Passage,
     Privileges, Seen, SiteId, Time, VersionId,
 };
 
@@ -118,6 +118,9 @@ pub enum Action {
         since: Lamport,
         /// The barriers that were relied on before, and those that are now.
         passage: Passage,
+        /// The file has been open for writing since it was there, and is about to be saved. That counts as work in it.
+        #[serde(with = "Added::<7144>")]
+        is_open: bool,
     },
     /// The author deleted another side of a conflict, and left this one. A delete gives way to that, whichever comes first.
     Keep,
@@ -203,8 +206,27 @@ pub enum Action {
     /// is moved or claims that again.
     Yield,
     /// The author means these privileges for this version's bytes. Versions that others have made from it lose theirs, and so does
-    /// each later save of the file, unless its own entry says this too.
+    /// each later save of the file, unless its own entry says this too. A set-id bit does not pass to another user or group.
     Entrust(Box<Privileges>),
+    /// The version, which its author has just made, only keeps the bytes and the time of another. This is who wrote those.
+    WrittenBy {
+        /// The site.
+        site: SiteId,
+        /// The user.
+        uid: u32,
+        /// When, by that site's clock.
+        seconds: i64,
+    },
+    /// Follows a [`Self::Missing`] of a revived version: the primary lacks it because it was deleted, and not by any loss.
+    Lapsed,
+    /// The file, which its author has just made, may be a restored site's repeat of that one. Whoever deletes that one
+    /// and is shown this adds a [`Self::Keep`] of it.
+    RepeatOf(ObjectId),
+    /// These barriers have stopped protecting what is in the directory, though some of that may still say that it relies on them.
+    /// A timestamp that is later than the entry's own stands for that.
+    Lapse(Lapses),
+    /// The version is a part of a shapefile, and this is a hash of all its parts. Though it is kept [apart](Self::Claim), it merges with the same part of an equal one.
+    InLayer([u8; 16]),
 }
 
 /// What an [`Action::Absent`] says. Each says more than the one before.

@@ -10,7 +10,9 @@ use crate::{AttrChange, Attrs};
 /// The extended attribute that holds a file's capabilities.
 pub const CAPABILITY_XATTR: &[u8] = b"security.capability";
 
-const SET_ID: u16 = 0o6000;
+const SET_UID: u16 = 0o4000;
+pub(crate) const SET_GID: u16 = 0o2000;
+const SET_ID: u16 = SET_UID | SET_GID;
 
 /// A file's privileges, with the user and group that they stand for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +38,14 @@ impl Privileges {
     /// The changes that take all away.
     pub fn removal() -> [AttrChange; 2] {
         [AttrChange::LimitMode(!SET_ID), AttrChange::Xattr { name: CAPABILITY_XATTR.into(), value: None }]
+    }
+
+    /// The change that takes from a file with `attrs` each set-id bit of these that was meant for another user or group, if there is any.
+    pub fn limit_for(&self, attrs: &Attrs) -> Option<AttrChange> {
+        let of_user = if attrs.uid == self.uid { 0 } else { SET_UID };
+        let of_group = if attrs.gid == self.gid { 0 } else { SET_GID };
+        let misplaced = self.set_id & (of_user | of_group);
+        (misplaced != 0).then_some(AttrChange::LimitMode(!misplaced))
     }
 
     /// Takes all from `attrs`, and hands them back.

@@ -136,8 +136,13 @@ fn copy_name(name: &[u8], id: ValueId) -> Vec<u8> {
     marked(name, &id.mark())
 }
 
-/// A stream's copies are streams. A name that has to be cut gets a hash, so that no two attributes share a copy.
-pub(crate) fn marked(name: &[u8], mark: &str) -> Vec<u8> {
+/// The name under which `value` is a copy of the attribute `name`.
+pub fn xattr_copy_name(name: &[u8], value: &[u8]) -> Vec<u8> {
+    copy_name(name, ValueId::of(value))
+}
+
+/// `name` with a short `mark`. A stream's copies are streams. A name that has to be cut gets a hash, so that no two attributes share a copy.
+pub fn marked(name: &[u8], mark: &str) -> Vec<u8> {
     let (stem, ending) = name.strip_suffix(STREAM).map_or((name, &[][..]), |stem| (stem, STREAM));
     if name.len() + mark.len() <= MAX_XATTR_NAME_BYTES {
         return [stem, mark.as_bytes(), ending].concat();

@@ -25,7 +25,7 @@ function signIn() {
     draw();
   };
   return card("Sign in",
-    el("p", {}, "Run ", el("code", {}, "hawser console"), " on this node, and paste what it prints."),
+    el("p", {}, "Run ", el("code", {}, "hawser console"), " on this node, and open the address that it prints. Paste it here only if you come through a proxy."),
     el("form", { submit }, field, el("button", {}, "Sign in")));
 }
 

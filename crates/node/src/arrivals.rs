@@ -46,7 +46,10 @@ pub(crate) fn lines(caller: &Caller, view: &View, limit: usize) -> Vec<String> {
     let mut lines = Vec::from_iter(paths.iter().cloned());
     for (held, want) in view.held_for().take(limit) {
         let awaited = want.and_then(|want| path_of(caller, view, &want));
-        let awaited = awaited.as_deref().unwrap_or("another file");
+        let awaited = awaited.as_deref().unwrap_or(match view.lock_awaited_by(held.entry) {
+            Some(_) => "a lock at this site",
+            None => "another file",
+        });
         let places = held.places_listed_for(view, caller.as_reader());
         let changed = places.iter().filter_map(|place| path_to(caller, view, place));
         lines.extend(

@@ -12,7 +12,7 @@ use hawser_model::{NodeId, SiteName, codec};
 use hawser_net::{NodeAddr, Service};
 use hawser_site::{Holder, NodeStatus, Role, View};
 use hawser_tree::Ino;
-use hawser_wan::{Goal, UnknownSite, Waiting};
+use hawser_wan::{Goal, UnknownSite, Uptime, Waiting};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -65,6 +65,10 @@ pub(crate) enum Question {
     Room,
     /// How long ago did each other site last answer you? The answer is a list of sites and ages.
     LastContacts,
+    /// What is the earliest second that your clock has shown within this span? The answer is a list of one.
+    EarliestWithin(Duration),
+    /// These machines at other sites have run for so long. Which do you know of? The answer is a list of the same kind.
+    Uptimes(Vec<Uptime>),
 }
 
 async fn save_for_neighbour(fs: FileSystem, writes: ToSave) -> Bytes {
@@ -137,6 +141,13 @@ impl Node {
                     (Ok(Question::LastContacts), Some(node)) => {
                         return codec::encode(&node.ages_of_contacts()).into();
                     }
+                    (Ok(Question::EarliestWithin(span)), Some(node)) => {
+                        return codec::encode(&vec![node.clock.lock().earliest_within(span)]).into();
+                    }
+                    (Ok(Question::Uptimes(theirs)), Some(node)) => {
+                        return codec::encode(&node.trade_uptimes(theirs)).into();
+                    }
+                    (Ok(Question::EarliestWithin(_) | Question::Uptimes(_)), None) => return Bytes::new(),
                     (Ok(Question::Writing), _) => fs.open_for_writing(),
                     _ => fs.unsaved().await,
                 };
@@ -266,8 +277,13 @@ impl Node {
         }
         let drafts = view.drafts().into_iter().filter(|draft| draft.masking || !draft.held_saves.is_empty());
         let drafted = drafts.flat_map(|draft| draft.objects).flat_map(|object| view.locks_over(object));
-        let files: BTreeSet<Ino> =
-            view.frozen().into_iter().filter_map(|it| it.lock).chain(drafted).collect();
+        let files: BTreeSet<Ino> = view
+            .frozen()
+            .into_iter()
+            .filter_map(|it| it.lock)
+            .chain(view.locks_awaited())
+            .chain(drafted)
+            .collect();
         self.locks_on(caller, rows, files)
     }
 

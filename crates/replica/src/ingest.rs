@@ -224,10 +224,9 @@ impl Intake<'_, '_> {
         }
         let author = id.origin.site;
         let for_primary = entry.ashore
-            || entry
-                .ops
-                .iter()
-                .any(|op| matches!(op.action, Action::Stored | Action::Missing | Action::Forget));
+            || entry.ops.iter().any(|op| {
+                matches!(op.action, Action::Stored | Action::Missing | Action::Lapsed | Action::Forget)
+            });
         let is_entitled = (!for_primary || view.has_authority(author))
             && entry.fleet.as_ref().is_none_or(|change| office::is_entitled(&view, author, change));
         if !is_entitled && !is_committed {

@@ -220,11 +220,12 @@ pub fn apply(
             Ok(Outcome::Applied)
         }
         Action::Respell { .. } => Ok(Outcome::AlreadyDone),
-        Action::Guard { place, since, passage } => {
+        Action::Guard { place, since, passage, is_open } => {
             let is_directory = branch.head.body.is_directory();
             let is_inside = |dir| Ok(is_directory && lies_in(dir, op.seen.object, around)?);
             // A file that is only moved has no new work yet. A save that follows has a guard of its own.
-            let has_work = is_directory || !is_forgotten && seen.version.lamport == context.arrival.lamport;
+            let has_work =
+                is_directory || *is_open || !is_forgotten && seen.version.lamport == context.arrival.lamport;
             if !has_work && (branch.place.parent == place.parent || !branch.guarding.is_within(passage)) {
                 return Ok(Outcome::AlreadyDone);
             }
@@ -263,10 +264,12 @@ pub fn apply(
                 note_if_set_aside(branch, &seen.version, context);
             }
             let old = attrs_seen(object, &seen);
-            let changes = match is_forgotten {
+            let mut changes = match is_forgotten {
                 true => change.changes.clone(),
                 false => change.changes_for(&old, context.arrival.by.uid, assumed_owner),
             };
+            let is_entrusted = object.branches.iter().any(|it| it.withheld.is_some());
+            changes.extend(change.limit_for_new_group().filter(|_| is_entrusted));
             Ok(set_attrs(object, &changes, &seen, old, context.arrival.by))
         }
         Action::ReplaceAttrs(attrs) => {
@@ -274,7 +277,11 @@ pub fn apply(
             Ok(set_attrs(object, &old.changes_to(attrs), &seen, old, context.arrival.by))
         }
         Action::Entrust(meant) => {
-            let owner = attrs_seen(object, &seen).uid;
+            let old = attrs_seen(object, &seen);
+            let owner = old.uid;
+            if let Some(limit) = meant.limit_for(&old) {
+                set_attrs(object, &[limit], &seen, old, context.arrival.by);
+            }
             Ok(entrust(object, meant, &seen, owner, context))
         }
         // The save that follows will fork, which is a record already.
@@ -325,12 +332,29 @@ pub fn apply(
             branch.head.by.seconds = context.arrival.by.seconds.min(*saved.max(&0));
             Ok(Outcome::Applied)
         }
+        Action::WrittenBy { .. } | Action::RepeatOf(_)
+            if (branch.head.id, branch.head.id.origin) != (op.seen.version, context.arrival.origin) =>
+        {
+            Ok(Outcome::Applied)
+        }
+        Action::RepeatOf(original) => {
+            branch.head.repeat_of = Some(Box::new(*original));
+            Ok(Outcome::Applied)
+        }
+        &Action::WrittenBy { site, uid, seconds } => {
+            branch.head.written_by = Some(Box::new(Stamp { site, uid, seconds }));
+            Ok(Outcome::Applied)
+        }
         Action::RestoredAs(remake) => {
             branch.restored_as = Some(Box::new(*remake));
             Ok(Outcome::Applied)
         }
         Action::RenamedFrom(version) => {
             branch.renamed_from = Some(Box::new(*version));
+            Ok(Outcome::Applied)
+        }
+        Action::Lapse(lapses) => {
+            branch.guarding.note_lapses(lapses, context.arrival.lamport);
             Ok(Outcome::Applied)
         }
         Action::Heir(heir) => {
@@ -340,6 +364,12 @@ pub fn apply(
         Action::Claim { apart } => {
             if branch.head.id == seen.version.id {
                 (branch.head.claim, branch.head.apart) = (context.arrival.lamport, *apart);
+            }
+            Ok(Outcome::Applied)
+        }
+        Action::InLayer(layer) => {
+            if branch.head.id == seen.version.id {
+                branch.head.layer = Some(Box::new(*layer));
             }
             Ok(Outcome::Applied)
         }
@@ -355,9 +385,10 @@ pub fn apply(
             }
             Ok(Outcome::Applied)
         }
-        Action::Missing if is_forgotten => Ok(Outcome::AlreadyDone),
-        Action::Missing => {
+        Action::Missing | Action::Lapsed if is_forgotten => Ok(Outcome::AlreadyDone),
+        Action::Missing | Action::Lapsed => {
             seen.version.stored = seen.version.body.bytes_apart().is_none();
+            seen.version.lapsed |= op.action == Action::Lapsed && !seen.version.stored;
             if branch.head.id == seen.version.id {
                 branch.head = seen.version;
             } else {
@@ -405,7 +436,7 @@ pub fn apply(
         Action::Forget => unreachable!("dealt with above"),
         Action::Stored if is_forgotten => Ok(Outcome::AlreadyDone),
         Action::Stored => {
-            seen.version = Version { stored: true, dropped: false, ..seen.version };
+            seen.version = Version { stored: true, dropped: false, lapsed: false, ..seen.version };
             if branch.head.id == seen.version.id {
                 (branch.head, branch.fallback, branch.doubts) = (seen.version, None, Vec::new());
                 branch.absence = None;

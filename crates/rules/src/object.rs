@@ -173,6 +173,18 @@ pub struct Version {
     pub concealed_by: Barriers,
     /// See [`hawser_model::Action::Confine`].
     pub confined_to: Barriers,
+    /// See [`hawser_model::Action::WrittenBy`].
+    #[serde(with = "Added::<9417>")]
+    pub written_by: Option<Box<Stamp>>,
+    /// See [`hawser_model::Action::Lapsed`].
+    #[serde(with = "Added::<9418>")]
+    pub lapsed: bool,
+    /// See [`hawser_model::Action::RepeatOf`].
+    #[serde(with = "Added::<9420>")]
+    pub repeat_of: Option<Box<ObjectId>>,
+    /// See [`hawser_model::Action::InLayer`].
+    #[serde(with = "Added::<7146>")]
+    pub layer: Option<Box<[u8; 16]>>,
 }
 
 /// A version, and the branch that it is on.
@@ -307,6 +319,10 @@ impl Object {
             dropped: false,
             concealed_by: Barriers::new(),
             confined_to: Barriers::new(),
+            written_by: None,
+            lapsed: false,
+            repeat_of: None,
+            layer: None,
         };
         Self { branches: vec![Branch::new(place, arrival, Attrs::new(0o755, uid, gid), head)] }
     }
@@ -530,6 +546,16 @@ impl Dismissal {
 }
 
 impl Version {
+    /// Who wrote its bytes. Whoever saved it may only have kept them.
+    pub fn writer(&self) -> Stamp {
+        self.written_by.as_deref().copied().unwrap_or(self.by)
+    }
+
+    /// Whether its bytes were let go because it was deleted, and the primary has not had them since.
+    pub fn is_given_up(&self) -> bool {
+        self.dropped || self.lapsed
+    }
+
     /// The entry that made it.
     pub fn entry(&self) -> EntryRef {
         EntryRef { lamport: self.lamport, origin: self.id.origin }

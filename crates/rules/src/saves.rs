@@ -26,6 +26,10 @@ pub(crate) fn version(
         dropped: false,
         concealed_by: Barriers::new(),
         confined_to: Barriers::new(),
+        written_by: None,
+        lapsed: false,
+        repeat_of: None,
+        layer: None,
     }
 }
 

@@ -21,6 +21,7 @@ mod leases;
 mod link_ledgers;
 mod locks;
 mod log_thread;
+mod logs;
 mod machine;
 mod order;
 mod outcome;

@@ -140,6 +140,7 @@ impl Site {
         site.serve_leases();
         site.serve_trials();
         site.serve_bytes();
+        site.spawn(site.clone().keep_parity_while_alone());
         site.spawn(site.clone().tend_reserve());
         site.spawn(site.clone().make_room_to_catch_up(config.seeds));
         site.spawn(site.clone().arrive(config.genesis, config.site, config.tenure));
@@ -154,6 +155,18 @@ impl Site {
             let log = log.clone();
             async move { log.handle(from, request).await }
         });
+    }
+
+    /// A node that is a majority by itself has the only copy of what is saved.
+    async fn keep_parity_while_alone(self) {
+        let mut group = self.0.log.group();
+        loop {
+            {
+                let group = group.borrow_and_update();
+                self.content().keep_parity(group.nodes.len() <= 1 || group.is_majority(&[self.node()]));
+            }
+            or_wait(group.changed().await).await;
+        }
     }
 
     async fn arrive(self, genesis: Genesis, site: Member, tenure: Option<Tenure>) {
@@ -222,7 +235,10 @@ fn open_stores(
     if level > hawser_model::Release::THIS.highest {
         return Err(crate::UnknownLevel(level).into());
     }
-    Ok((store, damage, hawser_content::Store::open_with(&dir.join(CONTENT_DIR), Default::default(), remote)?))
+    let content = hawser_content::Store::open_with(&dir.join(CONTENT_DIR), Default::default(), remote)?;
+    // The log stores bytes before it says how many nodes there are.
+    content.keep_parity(true);
+    Ok((store, damage, content))
 }
 
 pub(crate) fn member(NodeAddr { id, address }: NodeAddr) -> sitelog::Member {

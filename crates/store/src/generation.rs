@@ -8,11 +8,13 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use fjall::config::{CompressionPolicy, PartitioningPolicy};
-use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions};
+use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use hawser_lsm::Undertaker;
-use hawser_reserve::Runway;
+use hawser_reserve::{Ballast, Runway};
 
 use crate::hot::Hot;
 use crate::{OpenError, marker};
@@ -28,6 +30,9 @@ const WORKER_THREADS: usize = 3;
 
 /// A store whose tables are no larger than this is read through when it opens.
 const VERIFY_AT_OPEN_BYTES: u64 = 32 << 20;
+
+/// A flush or a compaction that has filled the disk fails at its next write. This is how long that is awaited.
+const WORKER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// All tables share one keyspace, so that they reach the disk together and one journal serves.
 const KEYSPACE: &str = "rows";
@@ -109,6 +114,25 @@ impl Generation {
         })?;
         let home = Home { dir: dir.to_owned(), path, retired: AtomicBool::new(false) };
         Ok(Self { number, _undertaker: Undertaker::start(&rows)?, rows, database, hot: Hot::new(), home })
+    }
+
+    /// Sets room aside for a write of `bytes`, unless the database has stopped, and so will write nothing.
+    pub fn claim_room(&self, bytes: u64, ballast: &Ballast) -> io::Result<()> {
+        let deadline = Instant::now() + WORKER_PATIENCE;
+        loop {
+            match Runway::of(self.path())?.claim(bytes, ballast) {
+                Err(error) if hawser_reserve::is_full(&error) && self.has_stopped() => return Ok(()),
+                Err(error) if hawser_reserve::is_full(&error) && Instant::now() < deadline => {
+                    thread::sleep(WORKER_PATIENCE / 50);
+                }
+                claimed => return claimed,
+            }
+        }
+    }
+
+    /// Fjall tells that only by refusing a call. This one does nothing else, since each write empties its buffer.
+    fn has_stopped(&self) -> bool {
+        matches!(self.database.persist(PersistMode::Buffer), Err(fjall::Error::Poisoned))
     }
 
     /// Atomically puts and deletes rows.

@@ -22,7 +22,7 @@ use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
 use fjall::PersistMode;
-use hawser_reserve::{Ballast, Runway};
+use hawser_reserve::Ballast;
 use hawser_tree::storage::Changes;
 
 use generation::Generation;
@@ -250,7 +250,7 @@ impl Store {
         self.finish_writing()?;
         if !has_room && !self.is_behind {
             // Recovering from a failed write is slow, and needs room of its own.
-            Runway::of(generation.path())?.claim(bytes, &self.ballast)?;
+            generation.claim_room(bytes, &self.ballast)?;
         }
         generation.hot.announce(&rows);
         if rows.len() >= WRITE_BEHIND_ROWS && has_room && self.failed_with_free_bytes.is_none() {

@@ -338,6 +338,36 @@ fn commits_go_on_while_there_is_no_room_to_recover_from_a_failed_flush() {
 }
 
 #[test]
+fn a_commit_whose_room_a_failed_flush_has_taken_is_kept_in_memory() {
+    let (Some(disk), mut rng) = (SmallDisk::mount(), ChaCha8Rng::seed_from_u64(10)) else { return };
+    let (dir, mut model) = (disk.0.path().join("rows"), MemoryRows::default());
+    let mut store = Store::open(&dir).unwrap();
+    let mut commit = |store: &mut Store, key: u8, bytes: usize| {
+        let mut txn = Txn::new(&model);
+        txn.put(Table::Host, [key], &Vec::from_iter((0..bytes).map(|_| rng.random::<u8>() >> 1)));
+        let changes = txn.into_changes();
+        store.commit(changes.clone(), &note(key.into())).unwrap();
+        model.apply(changes);
+    };
+    (0..31).for_each(|key| commit(&mut store, key, 1 << 20));
+    let filler = disk.fill(12 << 20);
+    commit(&mut store, 31, 2 << 20);
+    let flush_has_failed = (0..12_000).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        rustix::fs::statvfs(&dir).unwrap().f_bavail == 0
+    });
+    assert!(flush_has_failed);
+    // More than the journal has set aside.
+    commit(&mut store, 32, 3 << 20);
+    assert!(!store.can_sync());
+
+    drop(filler);
+    store.sync().unwrap();
+    drop(store);
+    assert!(all_rows(Store::open(&dir).unwrap().snapshot()) == all_rows(&model));
+}
+
+#[test]
 fn a_large_commit_that_has_been_shown_is_not_taken_back_when_its_write_fails() {
     let (Some(disk), mut rng) = (SmallDisk::mount(), ChaCha8Rng::seed_from_u64(8)) else { return };
     let dir = disk.0.path().join("rows");

@@ -5,7 +5,7 @@
 use hawser_model::{Lamport, Level, Release, SiteId};
 
 use crate::storage::{Rows, Table, load};
-use crate::{Tree, View};
+use crate::{Event, Tree, View};
 
 const LEVEL_KEY: &[u8] = b"level";
 
@@ -58,6 +58,9 @@ impl Tree<'_> {
     pub fn note_level(&mut self, level: Level) {
         if self.view().level() < level {
             self.txn.put(Table::Meta, LEVEL_KEY, &level);
+            if level == Level::LOGS_NAME_VERSIONS {
+                self.touched.add(Event::Reshuffled);
+            }
         }
     }
 }

@@ -41,18 +41,19 @@ pub use local::resolution::{Resolution, Unfit};
 pub use local::sketch::DraftId;
 pub use local::{
     DraftInDoubt, Hindsight, Imported, Journal, LEAST_REFILL_MS, MAX_BACKDATING_S, Plan, Protection, Removal,
-    Shipment, Stopwatch, Unread, Witness, placeholder,
+    Shipment, Stopwatch, Unread, Witness, check_growth, placeholder,
 };
 pub use office::{Nomination, Regime};
 pub use part::part_size;
 pub use rulings::edition_of_rules;
 pub use shown::choice::{Forgotten, Forsaken};
-pub use shown::companion::{Companion, LOG_OF_XATTR};
+pub use shown::companion::{Companion, LOG_MAGIC, may_be_part_of_database};
 pub use shown::conflict_name::attributed_name;
 pub use shown::depth::MAX_DEPTH;
 pub use shown::frozen::Frozen;
 pub use shown::held::{Held, Latecomers};
 pub use shown::lock_name::is_lock_name;
+pub use shown::log_note::{LOG_OF_XATTR, LogNote, Pairing};
 pub use shown::record::Admitted;
 pub use tree::Tree;
 pub use view::wards::{Amount, Ward, WardCount};

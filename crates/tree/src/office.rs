@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use hawser_model::{
-    Action, Lamport, ObjectId, Op, SealedAuthority, Seen, SignedFounding, SiteId, SiteKey, Succession,
+    Action, Lamport, Level, ObjectId, Op, SealedAuthority, Seen, SignedFounding, SiteId, SiteKey, Succession,
     Tenure, VersionId,
 };
 use hawser_rules::{Branch, OldVersion, Position};
@@ -233,7 +233,17 @@ impl View<'_> {
         let mut record = self.record(op.seen.object);
         let branches = record.object.iter_mut().flat_map(|object| &mut object.branches);
         let may_revive = branches.filter_map(|branch| branch.dismissed.take()).count() > 0;
-        if may_revive { self.missing_of(op.seen.object, &record) } else { Vec::new() }
+        let mut ops = if may_revive { self.missing_of(op.seen.object, &record) } else { Vec::new() };
+        // What it lacks of a side that nobody has deleted is lost, and other sites go on showing that.
+        let was_deleted = |seen| {
+            let record = self.decoded(op.seen.object);
+            let is_dismissed =
+                |it| self.find(it, seen).is_some_and(|found| it.is_dismissed(found.position()));
+            self.level() >= Level::WITHDRAWALS && record.object.as_ref().is_some_and(is_dismissed)
+        };
+        let missing = ops.iter().filter(|op| op.action == Action::Missing && was_deleted(op.seen));
+        ops.extend(Vec::from_iter(missing.map(|op| Op { seen: op.seen, action: Action::Lapsed })));
+        ops
     }
 
     /// Like [`Self::missing`], for the versions that it holds and has not announced.

@@ -231,6 +231,7 @@ impl<'a> Tree<'a> {
         };
         record.occupied = record.is_removed_directory() && view.holds_anything(id);
         record.drop_old_sketch();
+        record.withdraw_revived(&view, id, old);
         if record.sketch.is_some() && !view.must_keep_rank(id) {
             refresh_arrivals(id, &mut record);
         }
@@ -243,10 +244,11 @@ impl<'a> Tree<'a> {
     }
 
     /// Like [`Self::land`], for a version that puts back what is shown. That keeps its inode
-    /// number, unless a draft has the file: the number then goes with whatever the draft does to it.
+    /// number, unless the file is in a draft or frozen: the number then goes with whatever is done to it here.
     pub fn land_again(&mut self, seen: Seen) {
         let record = self.view().record(seen.object);
-        let ino = record.object.as_ref().filter(|_| record.draft().is_none()).and_then(|object| {
+        let is_free = record.draft().is_none() && record.frozen.is_none();
+        let ino = record.object.as_ref().filter(|_| is_free).and_then(|object| {
             let new = self.view().find(object, seen)?;
             let is_put_back = |old: &OldVersion| {
                 old.version.body == new.version.body
@@ -256,6 +258,23 @@ impl<'a> Tree<'a> {
             record.admitted_versions().find(|(old, _)| is_put_back(old)).map(|(_, ino)| ino)
         });
         self.land_as(seen, ino);
+    }
+
+    /// Like [`Self::land`], for a version of an adopted state whose bytes happen to be here. A lasting record can keep
+    /// one that is older than the forgotten version which this site shows, and the file must not go back to that.
+    pub fn land_unless_outdated(&mut self, seen: Seen) {
+        let (view, record) = (self.view(), self.view().record(seen.object));
+        let is_outdated = record.object.as_ref().filter(|_| record.sketch.is_none()).is_some_and(|object| {
+            let is_superseded = |it: &OldVersion| object.branches[it.branch].head.id != seen.version;
+            let mut shown = self.touched.files.get(&seen.object).into_iter().chain(&record.frozen).flatten();
+            view.find(object, seen).filter(is_superseded).is_some_and(|old| {
+                shown
+                    .any(|face| face.saved_at > old.version.lamport && view.find(object, face.seen).is_none())
+            })
+        });
+        if !is_outdated {
+            self.land(seen);
+        }
     }
 
     /// Once a state has been adopted, an older version may be the one to show. It needs no fetching if it has no bytes.

@@ -120,8 +120,25 @@ fn branch(old: old::Branch) -> Branch {
 fn version(
     old::Version { id, depth, body, mtime, by, lamport, claim, apart, stored, dropped }: old::Version,
 ) -> Version {
-    let (concealed_by, confined_to) = Default::default();
-    Version { id, depth, body, mtime, by, lamport, claim, apart, stored, dropped, concealed_by, confined_to }
+    let (concealed_by, confined_to, layer) = Default::default();
+    Version {
+        id,
+        depth,
+        body,
+        mtime,
+        by,
+        lamport,
+        claim,
+        apart,
+        stored,
+        dropped,
+        concealed_by,
+        confined_to,
+        written_by: None,
+        lapsed: false,
+        repeat_of: None,
+        layer,
+    }
 }
 
 /// Changes that give the fleet as it stands.

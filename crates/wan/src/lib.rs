@@ -33,6 +33,7 @@ pub use fetch::recall::RecallError;
 pub use hawser_content::Scrutiny;
 pub use links::delivery::Delivered;
 use links::gateway::Gateway;
+pub use links::uptime::{Uptime, Witness, boot_id, seconds_since_boot};
 use links::{delivery, founding, twins, uplink};
 pub use log::wire;
 pub use metered::{Carried, Ledger, Reading};
@@ -159,6 +160,12 @@ impl Wan {
             delivery,
             twins: Arc::default(),
         }))
+    }
+
+    /// The machines that have linked to this one since the last call.
+    pub fn take_witnesses(&self) -> Vec<Witness> {
+        let Some(gateway) = self.0.gateway.lock().upgrade() else { return Vec::new() };
+        gateway.marks.witnesses.lock().drain().map(|(_, witness)| witness).collect()
     }
 
     /// Acts as the gateway whenever this node leads its site. Returns when the site has shut down.

@@ -19,4 +19,9 @@ must mkdir -m 700 "$B/private"
 must mv "$B/wages" "$B/private/"
 must on skarv-1 wait
 ! is_read || shows "another user still reads it: $(cd "$B" && stat -c '%a %n' wages* | xargs -d '\n')"
+has_them() { for top in "$B" "$S"; do [ "$(cat "$top/$1"*)" = secret ] || return; done; }
+control || has_them "private/wages (unfinished" || shows "what the wait had fetched has not moved along: $(ls -m "$S/private")"
+control || must does job "os.close(file)"
+settle
+has_them private/wages || shows "the finished file is not alone: $(ls -m "$B/private" "$S/private")"
 holds

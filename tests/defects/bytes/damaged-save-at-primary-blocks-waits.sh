@@ -14,6 +14,7 @@ must dd if=/dev/urandom of="$B/hull.dwg" bs=1M count=4 conv=fsync
 must on bergen-1 wait --site bergen; must lab stop bergen
 pack=$(find "$(data bergen-1)/content/packs" -type f -size +3M | head -n 1)
 control || must dd if=/dev/urandom of="$pack" bs=512 seek=4096 count=1 conv=notrunc
+beyond_parity "$(data bergen-1)"
 must lab start bergen; must lab heal
 
 on skarv-1 wait --allow-missing --timeout 40 || shows "hawser wait does not return aboard, for a version that no site has whole"

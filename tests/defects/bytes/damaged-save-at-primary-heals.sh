@@ -17,6 +17,7 @@ whole=$(md5sum < "$B/hull.dwg") start=$(head -c 4096 "$B/hull.dwg" | md5sum)
 must on terne-1 wait --site bergen; must lab stop terne; must lab stop bergen
 pack=$(find "$(data bergen-1)/content/packs" -type f -size +3M | head -n 1)
 control || must dd if=/dev/urandom of="$pack" bs=512 seek=4096 count=1 conv=notrunc
+beyond_parity "$(data bergen-1)"
 must lab heal; must lab start bergen
 
 on skarv-1 wait --allow-missing --site bergen --timeout 60 || shows "hawser wait does not return aboard"

@@ -14,6 +14,7 @@ must dd if=/dev/urandom of="$S/survey.raw" bs=1M count=4 conv=fsync
 must on skarv-1 wait --readable --site skarv; must lab stop skarv
 pack=$(find "$(data skarv-1)/content/packs" -type f -size +3M | head -n 1)
 control || must dd if=/dev/urandom of="$pack" bs=512 seek=4096 count=1 conv=notrunc
+beyond_parity "$(data skarv-1)"
 must lab start skarv; must lab heal
 
 on bergen-1 wait --allow-missing --timeout 60 || shows "hawser wait does not return at the primary, for a version that no site has whole"

@@ -14,6 +14,7 @@ must dd if="$T/survey" of="$M/survey.raw" bs=1M conv=fsync
 must "$HAWSER" retention 1s --yes --data "$D"
 kill "$NODE_PID"; wait "$NODE_PID"
 printf XXXX | dd of="$(ls "$D"/content/packs/*.pack | head -n 1)" bs=1 seek=5000 conv=notrunc status=none
+beyond_parity "$D"
 rm -r "$D/content/index"
 
 if ! control; then

@@ -13,6 +13,7 @@ head -c 1M /dev/urandom >"$T/hull"; must cp "$T/hull" "$B/hull"; settle; must rm
 must lab stop bergen
 packs=("$(data bergen-1)"/content/packs/*.pack)
 control || must dd if=/dev/zero of="${packs[-1]}" bs=4096 seek=100 count=1 conv=notrunc
+beyond_parity "$(data bergen-1)"
 must lab start bergen
 on bergen-1 backup create "$T/backups" || holds "the backup says that it lacks something"
 "$HAWSER" backup verify "$T/backups" || holds "verify says that it lacks something"

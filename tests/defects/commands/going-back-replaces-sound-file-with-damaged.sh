@@ -15,6 +15,7 @@ must dd if=/dev/urandom of="$M/later" bs=1M count=150 conv=fsync; must "$HAWSER"
 kill "$NODE_PID"; wait "$NODE_PID"
 packs=("$D"/content/packs/*.pack)
 control || must dd if=/dev/zero of="${packs[0]}" bs=4096 seek=100 count=1 conv=notrunc
+beyond_parity "$D"
 must start_lone_node
 "$HAWSER" restore "$M/proj" --at "$at" --yes; status=$?
 timeout 30 cat "$M/proj/hull" >/dev/null || shows "restore exited with $status, and the file that was sound cannot be read"

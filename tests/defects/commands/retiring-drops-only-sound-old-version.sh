@@ -11,6 +11,7 @@ sites bergen skarv; B=$(mnt bergen-1) S=$(mnt skarv-1)
 head -c 1M /dev/urandom >"$T/survey"; must cp "$T/survey" "$S/"; settle; must rm "$S/survey"; settle
 packs=("$(data bergen-1)"/content/packs/*.pack)
 control || must dd if=/dev/zero of="${packs[-1]}" bs=4096 seek=100 count=1 conv=notrunc
+beyond_parity "$(data bergen-1)"
 must on bergen-1 wait --site skarv
 on bergen-1 site retire skarv --yes || holds "the retirement is refused"
 must lab kill skarv

@@ -14,6 +14,7 @@ must dd if=/dev/urandom of="$M/later" bs=1M count=150 conv=fsync; must "$HAWSER"
 kill "$NODE_PID"; wait "$NODE_PID"
 packs=("$D"/content/packs/*.pack)
 control || must dd if=/dev/zero of="${packs[0]}" bs=4096 seek=100 count=1 conv=notrunc
+beyond_parity "$D"
 "$HAWSER" seed --data "$D" "$T/seed" || holds "the seed is refused"
 must start_lone_node
 token=$("$HAWSER" invite --data "$D" --site skarv 2>/dev/null) || untried "no token"

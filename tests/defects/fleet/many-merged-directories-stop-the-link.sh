@@ -1,6 +1,7 @@
 #!/bin/bash
 # Harm: hang; saves never leave their site
 # Needs: plain use
+# Timed: its limits are on work for the processor, and tell a quadratic cost from a linear one
 # Story: While a vessel is away, a script in the office works off 1,500 job folders: it renames each to `work`, and removes that when it is done. The
 #   crew has put a note in each. When they meet, 1,500 directories are kept, and merge under one name. Taking that in takes so long that it counts
 #   as poison, and the vessel takes nothing more from the office, not even unrelated saves. `hawser status` spins for minutes. P18, P22, P40.

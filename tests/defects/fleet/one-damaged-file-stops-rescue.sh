@@ -17,6 +17,7 @@ must save "$S/z-report" last
 must lab stop skarv
 pack=$(ls -S "$(data skarv-1)"/content/packs/*.pack | head -n 1)
 control || printf XXXXXXXX | dd of="$pack" bs=1 seek=10000000 conv=notrunc status=none
+beyond_parity "$(data skarv-1)"
 must lab start skarv
 must on bergen-1 site retire skarv --yes
 

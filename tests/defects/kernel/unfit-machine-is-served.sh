@@ -10,6 +10,8 @@ init_lone_node
 must cc -shared -fPIC -DMARK="\"$T/hidden\"" -o "$T/older.so" "$(dirname "$0")/older.c"
 # Those of the kernel that this runs on.
 if kernel_is_fit; then OWN=; else OWN=lost-sync,mixed-reads,; fi
+# The runner gives each story process ids of its own.
+[ "$(readlink /proc/self/ns/pid)" = 'pid:[4026531836]' ] || OWN+=outside-programs,
 
 has_begun_or_ended() { have_ended "$NODE_PID" || "$HAWSER" status --data "$D"; }
 
@@ -32,7 +34,7 @@ serves() {
 # needs RISK CURE COMMAND...
 needs() {
     local others
-    others=$(printf '%s\n' lost-sync mixed-reads unguarded-copies hidden-programs | grep -vx "$1" | paste -sd,)
+    others=$(printf '%s\n' lost-sync mixed-reads unguarded-copies hidden-programs outside-programs | grep -vx "$1" | paste -sd,)
     ! serves "$others" "${@:3}" || shows "the node serves under ${*:3}, and nobody has accepted $1"
     grep -q "^hint: $1: .*$2" "$T/log" || shows "the refusal does not say that $1 needs $2"
     serves "$OWN$1" "${@:3}" || shows "the node does not start although $1 is accepted"
@@ -54,5 +56,7 @@ if printf '%s\n7.4\n' "$(uname -r)" | sort --version-sort --check=quiet; then
     # shellcheck disable=SC2016
     needs lost-sync "a loop device" unshare --mount sh -c 'mount --bind /dev/null /dev/loop-control && exec "$@"' sh
 fi
+refused "^hint: outside-programs: .*PID namespace" env HAWSER_ACCEPT_RISKS="${HAWSER_ACCEPT_RISKS%,outside-programs}" unshare --pid --fork --kill-child --mount-proc \
+    timeout --preserve-status 90 "$HAWSER" serve --data "$D" --mount "$M" || shows "a node serves programs that it cannot see, and nobody has accepted that"
 refused "the risks are lost-sync" "$HAWSER" serve --data "$D" --mount "$M" --accept-risks all || shows "a risk needs no name"
 holds

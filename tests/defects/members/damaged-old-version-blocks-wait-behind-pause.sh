@@ -13,6 +13,7 @@ must dd if=/dev/urandom of="$B/survey" bs=1M count=1 conv=fsync; settle
 must rm "$B/survey"; must on bergen-1 link skarv --pause; settle
 packs=("$(data skarv-1)"/content/packs/*.pack)
 control || must dd if=/dev/zero of="${packs[-1]}" bs=4096 seek=100 count=1 conv=notrunc
+beyond_parity "$(data skarv-1)"
 on skarv-1 verify --patience 1s >"$T/verified" 2>&1
 ! grep -q '^damaged:' "$T/verified" || untried "a file in the tree is damaged"
 on skarv-1 wait --site bergen --timeout 20 >"$T/said" 2>&1 || shows "$(grep error "$T/said")"

@@ -19,6 +19,7 @@ if ! control; then
 for pack in glob.glob(sys.argv[1] + "/content/packs/*.pack"):
     f = os.open(pack, os.O_WRONLY)
     for at in range(8192, min(os.path.getsize(pack), 800_000) - 512, 65536): os.pwrite(f, bytes(512), at)' "$(data $site-1)"
+        beyond_parity "$(data $site-1)"
     done
     must lab start bergen; must lab start oslo
     on bergen-1 site retire skarv --yes >"$T/said" 2>&1 && shows "the vessel was retired while it was away with the only sound copy"

@@ -16,9 +16,10 @@ cat >"$T/sector.c" <<'C'
 #include <sys/syscall.h>
 #include <unistd.h>
 
+/* Four sectors, which is more than parity mends. */
 static int is_bad(int file, off_t at, size_t length) {
     char link[4200], path[4096] = "";
-    if (at >= (1 << 20) + 4096 || at + length <= 1 << 20) return 0;
+    if (at >= (1 << 20) + 4 * 4096 || at + length <= 1 << 20) return 0;
     sprintf(link, "/proc/self/fd/%d", file);
     if (readlink(link, path, sizeof path - 1) < 0 || !strstr(path, ".pack")) return 0;
     sprintf(link, "%s%s", BAD, strrchr(path, '/'));

@@ -15,6 +15,7 @@ must dd if=/dev/urandom of="$B/survey" bs=1M count=1 conv=fsync; settle
 must rm "$B/survey"; settle
 must lab stop bergen
 must dd if=/dev/zero of="$(find "$(data bergen-1)/content/packs" -type f -size +900k | sort | tail -n 1)" bs=4096 seek=100 count=1 conv=notrunc
+beyond_parity "$(data bergen-1)"
 must lab start bergen
 control || must lab restart bergen
 

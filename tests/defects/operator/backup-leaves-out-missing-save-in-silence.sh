@@ -19,6 +19,7 @@ must lab stop skarv
 packs=("$(data skarv-1)"/content/packs/*.pack)
 if [ -n "${ONE_SECTOR:-}" ]; then
     control || must dd if=/dev/zero of="${packs[-1]}" bs=4096 seek=100 count=1 conv=notrunc
+    beyond_parity "$(data skarv-1)"
 else
     control || must truncate -s 400K "${packs[-1]}"
 fi

@@ -17,6 +17,7 @@ must dd if="$T/survey" of="$S/survey" bs=1M conv=fsync
 control && must dd if=/dev/urandom of="$S/film" bs=1M count=8 conv=fsync
 must lab stop skarv
 must dd if=/dev/zero of="$(find "$(data skarv-1)/content/packs" -type f -size +900k | sort | tail -n 1)" bs=4096 seek=100 count=1 conv=notrunc
+beyond_parity "$(data skarv-1)"
 must lab start skarv; must lab heal
 must on skarv-1 wait --allow-missing
 

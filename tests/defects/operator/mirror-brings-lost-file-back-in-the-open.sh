@@ -24,6 +24,7 @@ for pack in glob.glob(sys.argv[1] + "/content/packs/*.pack"):
         sector = open(name, "rb").read()[1000:1512]
         data = data.replace(sector, bytes(512)) if "ONE_SECTOR" in os.environ else data.split(sector)[0].ljust(len(data), b"\0")
     open(pack, "r+b").write(data)' "$(data oslo-1)" "$T"/old/*
+beyond_parity "$(data oslo-1)"
 must lab start oslo; must lab heal
 must on oslo-1 wait --allow-missing
 

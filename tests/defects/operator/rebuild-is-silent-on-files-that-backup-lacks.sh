@@ -15,6 +15,7 @@ must cp "$T/hull" "$M/hull"; must "$HAWSER" wait --data "$D"
 stop
 packs=("$D"/content/packs/*.pack)
 control || must dd if=/dev/zero of="${packs[-1]}" bs=4096 seek=100 count=1 conv=notrunc
+beyond_parity "$D"
 must start_lone_node
 "$HAWSER" backup create "$T/backups" --data "$D" >/dev/null 2>&1
 stop; rm -r "$D"

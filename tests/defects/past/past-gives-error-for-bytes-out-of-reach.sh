@@ -19,6 +19,7 @@ assert max(packs.values()) >= 0
 for pack, at in packs.items():
     if at >= 0:
         with open(pack, "r+b") as file: file.seek(at); file.write(bytes(64))' "$(data skarv-1)" "$T/first"
+beyond_parity "$(data skarv-1)"
 must lab start skarv
 
 timeout 100 cat "$old" 2>&1 >/dev/null | grep -q Input/output || shows "bytes that are out of reach gave no error"

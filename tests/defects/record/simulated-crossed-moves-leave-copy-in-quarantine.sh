@@ -1,7 +1,7 @@
 #!/bin/bash
 # Story: Four sites move a shared folder, or the one inside it, into three private folders at once. This is the simulator's seed 650000799, shrunk.
 # Harm: `Quarantine/` has a conflict copy that the reference does not expect. It breaks `Reference`. No save is lost, and it has not been tried on a real fleet.
-# Cause: not traced. The history is exact, so it is not the machine's load. The fault may also be the reference's own.
+# Cause: the reference's own. See journal/bugs/simulated-crossed-moves-leave-copy-in-quarantine.md.
 # shellcheck source=tests/defects/lib.sh
 . "$(dirname "$0")/../lib.sh"
 

@@ -15,6 +15,7 @@ must save "$S/z-report" last
 must lab stop skarv
 pack=$(ls -S "$(data skarv-1)"/content/packs/*.pack | head -n 1)
 control || printf XXXXXXXX | dd of="$pack" bs=1 seek=2000000 conv=notrunc status=none
+beyond_parity "$(data skarv-1)"
 must lab snapshot skarv old
 must on skarv-1 reset
 must lab heal; must lab start skarv

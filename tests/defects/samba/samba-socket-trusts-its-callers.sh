@@ -21,14 +21,14 @@ def answers(*requests):
             if not link.recv(4): return count
         except ConnectionError: return count
     return len(requests)
-hello = request(1, 1)
+hello = request(1, 2)
 print(eval(sys.argv[2]))
 P
 speak() { as "$1" /usr/bin/python3 "$T/speak.py" "$(data skarv-1)" "$2" 2>&1; }
 [[ $(speak 7001 'answers(hello)') == *PermissionError* ]] || shows "any user can connect"
 [ "$(speak "$(id -u nobody)" 'answers(hello)')" = 0 ] || shows "the node's user is answered"
 [ "$(speak 0 'answers(hello, request(9))')" = 2 ] || untried "root is not answered"
-said=$(speak 0 "[answers(request(9)), answers(request(1, 2))] + [answers(hello, it) for it in
+said=$(speak 0 "[answers(request(9)), answers(request(1, 1))] + [answers(hello, it) for it in
     (hello, request(99), request(2, length=65535), request(4, handle=5), request(6, handle=5), request(3))]")
 [ "$said" = "[0, 0, 1, 1, 1, 1, 1, 1]" ] || shows "the numbers of answers are $said"
 grep -q "same release of hawser-samba" "$(log skarv-1)" || shows "the log does not say what to do about another protocol"

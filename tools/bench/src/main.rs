@@ -23,6 +23,7 @@ mod size;
 mod soak;
 mod testbed;
 mod transfer;
+mod voyage;
 mod workload;
 
 use std::net::{SocketAddr, ToSocketAddrs};
@@ -65,6 +66,8 @@ enum Benchmark {
     CatchUp(catch_up::Arguments),
     /// The same among any number of sites, with a backlog from every office.
     Fleet(catch_up::fleet::Arguments),
+    /// The same after three real weeks: three nodes a site, and up to 30 million files and ten million operations.
+    Voyage(voyage::Arguments),
     /// A working month of the whole firm in ten minutes, with voyages, an outage and an upgrade.
     Month(month::Arguments),
     /// Catch-up at 20 to 1,000 Mbit/s, for each kind of work alone.
@@ -135,6 +138,7 @@ fn main() -> anyhow::Result<()> {
     match benchmark {
         Benchmark::CatchUp(arguments) => catch_up::run(&run, &arguments),
         Benchmark::Fleet(arguments) => catch_up::fleet::run(&run, &arguments),
+        Benchmark::Voyage(arguments) => voyage::run(&run, &arguments),
         Benchmark::Month(arguments) => month::run(&run, &arguments),
         Benchmark::FastLinks(arguments) => fast_links::run(&run, &arguments),
         Benchmark::FreshReads(arguments) => fresh_reads::run(&run, &arguments),

@@ -120,7 +120,8 @@ pub fn restock(lab: &Lab, node: &str, stock: &Path) -> Result<Archive> {
     Ok(Archive::new(seed.parse()?, files.parse()?))
 }
 
-fn copy_stopped(from: &Path, to: &Path) -> Result<()> {
+/// Copies the data directory of a stopped node. Files that never change are linked, if they can be.
+pub fn copy_stopped(from: &Path, to: &Path) -> Result<()> {
     fs::create_dir_all(to)?;
     for entry in fs::read_dir(from)? {
         let (source, copy) = entry.map(|entry| (entry.path(), to.join(entry.file_name())))?;

@@ -86,3 +86,10 @@ pub fn converge(lab: &Lab) {
     let mounts: Vec<_> = nodes.filter(|node| lab.is_running(node)).map(|node| lab.mount(&node)).collect();
     assert_same_tree(&mounts);
 }
+
+/// Makes the damage that has just been done to the node's packs more than their parity mends.
+#[track_caller]
+pub fn beyond_parity(lab: &Lab, node: &str) {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/defects/beyond_parity.py");
+    crate::sh(lab.data_dir(node), &format!("python3 '{script}' ."));
+}

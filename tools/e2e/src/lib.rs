@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 pub use hawser_lab::{Lab, Link, Site, Topology};
 use rand::{RngCore, SeedableRng};
 
-pub use self::fleet::{converge, fleet, fleet_of, hawser_binary, privileged, seal};
-pub use self::process::{Program, sh, with_own_descriptors};
+pub use self::fleet::{beyond_parity, converge, fleet, fleet_of, hawser_binary, privileged, seal};
+pub use self::process::{Program, sh, sh_while_it_works, with_own_descriptors};
 pub use self::tree::{Entry, Snapshot, assert_same_tree, listing, snapshot};
 
 /// How long to wait for something that should be quick. Generous, for two busy cores.

@@ -3,7 +3,8 @@
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Child, ChildStdout, Command, Stdio};
-use std::thread;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 /// Runs a bash script in `dir`, which must succeed within ten minutes, and returns its output.
 #[track_caller]
@@ -15,6 +16,29 @@ pub fn sh(dir: impl AsRef<Path>, script: &str) -> String {
     let (dir, stderr) = (dir.as_ref().display(), String::from_utf8_lossy(&output.stderr));
     assert!(output.status.success(), "in {dir}: {script}\n{}\n{stdout}{stderr}", output.status);
     stdout
+}
+
+/// Runs a bash script that `exec`s a long job, which must succeed. It may take any time, but no minute without a read or a write.
+#[track_caller]
+pub fn sh_while_it_works(dir: impl AsRef<Path>, script: &str) {
+    let mut bash = Command::new("bash");
+    bash.args(["-euo", "pipefail", "-c", &format!("cd \"$0\"\n{script}")]);
+    let mut job = bash.arg(dir.as_ref()).stdin(Stdio::null()).spawn().expect("bash runs");
+    let (mut counts, mut changed) = (None, Instant::now());
+    let status = loop {
+        if let Some(status) = job.try_wait().expect("it is our child") {
+            break status;
+        }
+        let latest = fs::read(format!("/proc/{}/io", job.id())).ok();
+        if latest != counts {
+            (counts, changed) = (latest, Instant::now());
+        } else if changed.elapsed() > Duration::from_secs(60) {
+            _ = job.kill();
+            panic!("this has made no read or write for a minute: {script}");
+        }
+        thread::sleep(Duration::from_secs(1));
+    };
+    assert!(status.success(), "in {}: {script}\n{status}", dir.as_ref().display());
 }
 
 /// Runs `work` on a thread whose open files are its own. No open file may be passed in or out.

@@ -24,6 +24,8 @@ from selenium.webdriver.support.wait import WebDriverWait
 PATIENCE_SECONDS = 180
 scene, address, node_pid = sys.argv[1:]
 home, key = address.split("#key=")
+# Only a browser is sure to know the names under localhost.
+port = f"127.0.0.1:{urlsplit(home).port}"
 
 
 def until(condition, what):
@@ -312,7 +314,7 @@ def backlog():
 
 def break_off():
     """It asks without the browser, whose delays could let the restore finish."""
-    request = HTTPConnection(urlsplit(home).netloc)
+    request = HTTPConnection(port)
     request.request("POST", "/api/restore/parts", "{}", {"Authorization": f"Bearer {key}", "Content-Type": "application/json"})
     WebDriverWait(browser, PATIENCE_SECONDS, 0.002).until(lambda _: mounted("parts").exists(), "waiting for the restore to begin")
     os.kill(int(node_pid), signal.SIGSTOP)
@@ -557,7 +559,7 @@ def luminance(colour):
 
 def status_of(path, headers={}, body=None):
     try:
-        return urlopen(Request(home + path, body, headers)).status
+        return urlopen(Request(f"http://{port}/{path}", body, headers)).status
     except HTTPError as error:
         assert "Access-Control-Allow-Origin" not in error.headers and b"secret" not in error.read()
         return error.code

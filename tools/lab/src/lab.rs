@@ -21,7 +21,7 @@ use crate::topology::Topology;
 const PORT: u16 = 7400;
 
 /// A lab holds nothing of value, and is to run on any kernel and in containers. Each node logs the risks that it has.
-const ALL_RISKS: &str = "lost-sync,mixed-reads,unguarded-copies,hidden-programs";
+const ALL_RISKS: &str = "lost-sync,mixed-reads,unguarded-copies,hidden-programs,outside-programs";
 
 /// How to run a lab.
 #[derive(Clone, Debug, Default)]

@@ -178,6 +178,8 @@ pub enum Act {
 
     /// Settles a conflict about this name or copy, in the way that has this place in `Resolution::ALL`.
     Resolve(Path, usize),
+    /// Has a log name its version, as a node does once this database or log has been copied in. Texts that end in `#` are databases.
+    Pair(Path),
     /// Dismisses all lasting records of unread work.
     DismissUnread,
 

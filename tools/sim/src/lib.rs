@@ -24,7 +24,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 pub use check::{Checked, Promise, Violation};
 pub use generate::{
-    APPEND_SEEDS, FEEDER_SEEDS, GROUP_SEEDS, Generator, HUB_SEEDS, LATER_SEEDS, REVISION_SEEDS,
+    APPEND_SEEDS, FEEDER_SEEDS, GROUP_SEEDS, Generator, HUB_SEEDS, LATER_SEEDS, LOG_SEEDS, REVISION_SEEDS,
     SMALL_FLEET_SEEDS, THEFT_SEEDS, UNIT_SEEDS, UPGRADE_SEEDS,
 };
 use history::History;

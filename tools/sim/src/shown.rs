@@ -168,11 +168,11 @@ pub fn untagged(path: &str) -> String {
     plain
 }
 
-/// The content whose bytes are `text`.
+/// The content whose bytes are `text`. One that ends in `#` is padded to the size of a database's page.
 pub fn content(text: &str) -> Content {
     let mut id = [0; 32];
     id[..text.len()].copy_from_slice(text.as_bytes());
-    Content { id: ContentId(id), size: text.len() as u64 }
+    Content { id: ContentId(id), size: if text.ends_with('#') { 512 } else { text.len() as u64 } }
 }
 
 /// What follows a path in a listing.

@@ -170,9 +170,11 @@ impl Store {
         let must_stay = |pack| packs.is_unread(pack) || is_copy && packs.is_remote(pack);
         for &(pack, swept_bytes) in swept.iter().filter(|(pack, _)| !must_stay(*pack)) {
             let length = if pack == sweep.end.pack { packs.length(pack)? } else { swept_bytes };
-            let dead_bytes = swept_bytes.saturating_sub(sweep.live_bytes[&pack].load(Relaxed));
+            let kept_bytes = sweep.live_bytes[&pack].load(Relaxed);
+            // The copies would need parity too.
+            let dead_bytes = swept_bytes.saturating_sub(packs.room_for(kept_bytes));
             if dead_bytes > 0 && dead_bytes * 100 >= length * least_waste_percent {
-                let live_bytes = length.saturating_sub(dead_bytes);
+                let live_bytes = kept_bytes + length.saturating_sub(swept_bytes);
                 waste.packs.push(Wasteful { pack, live_bytes, dead_bytes });
             }
         }
@@ -192,7 +194,9 @@ impl Store {
         let (_alone, packs) = (self.0.reclaiming.lock(), &self.0.packs);
         let space = self.space()?;
         let ballast_for = |pack: &Wasteful| self.0.reserve.bytes_for_compaction(&space, pack.dead_bytes);
-        let fits = |pack: &Wasteful| pack.live_bytes <= ballast_for(pack).max(space.available_bytes / 2);
+        let fits = |pack: &Wasteful| {
+            packs.room_for(pack.live_bytes) <= ballast_for(pack).max(space.available_bytes / 2)
+        };
         // To close a piece that is being written would free the rest of it, which is granted.
         let may_go = |it: &Wasteful| fits(it) && !packs.has_room_ahead(it.pack);
         let Some(next) = std::iter::from_fn(|| waste.packs.pop()).find(may_go) else { return Ok(None) };
@@ -205,7 +209,7 @@ impl Store {
         // Before the scan flushes it through another descriptor, which might not hear of a failure.
         self.sync()?;
         let (length, mut copied) = (packs.length(pack)?, 0);
-        for (location, blob) in packs.scan(Position { pack, offset: 0 })?.0 {
+        for (location, blob) in packs.scan(Position { pack, offset: 0 })?.records {
             if self.locate(blob.id)? == Some(location) {
                 copied += u64::from(record::length(&blob));
                 packs.append(&[blob], ballast)?;
@@ -225,7 +229,7 @@ impl Store {
         self.0.index.write(packs, 0, |index| index.persist())?;
         copies.into_iter().try_for_each(|copy| packs.offload(copy))?;
         packs.delete(pack)?;
-        Ok(Some(length.saturating_sub(copied)))
+        Ok(Some(length.saturating_sub(packs.room_for(copied))))
     }
 
     /// For a pack whose readable blobs have been copied: whether the index still has others there.

@@ -3,6 +3,7 @@
 mod bucket;
 mod deltas;
 mod files;
+mod parity;
 mod reclaiming;
 mod recovery;
 mod transfer;

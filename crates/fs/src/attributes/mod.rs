@@ -233,13 +233,27 @@ impl FileSystem {
         changes: Vec<AttrChange>,
         atime: Option<Time>,
     ) -> Result<()> {
-        let site = &self.0.site;
-        // A save may have brought an open file back under another number.
-        let shown_as = match self.0.files.get(ino) {
+        self.admit_attrs(by.uid, self.shown_as(ino).await, &changes).await?;
+        self.set_admitted_attrs(by, ino, changes, atime).await
+    }
+
+    /// A save may have brought an open file back under another number.
+    async fn shown_as(&self, ino: Ino) -> Ino {
+        match self.0.files.get(ino) {
             Some(file) => file.state.lock().await.item.ino,
             None => ino,
-        };
-        self.admit_attrs(by.uid, shown_as, &changes).await?;
+        }
+    }
+
+    /// Like [`Self::set_attrs`], for changes that [have their room](Self::admit_attrs).
+    pub(crate) async fn set_admitted_attrs(
+        &self,
+        by: Program,
+        ino: Ino,
+        changes: Vec<AttrChange>,
+        atime: Option<Time>,
+    ) -> Result<()> {
+        let (site, shown_as) = (&self.0.site, self.shown_as(ino).await);
         let called =
             self.call_for(by, Call::SetAttrs { ino: shown_as, changes: changes.clone(), atime }).await?;
         match (called, self.0.files.get(ino)) {
@@ -304,7 +318,7 @@ impl FileSystem {
     pub async fn xattr(&self, ino: Ino, name: &[u8]) -> Result<Vec<u8>> {
         check_namespace(name)?;
         if name != STATE_XATTR {
-            let mut attrs = self.current(&self.0.site.fresh().await, ino).await?.attrs;
+            let mut attrs = self.attrs_with_staged(ino).await?;
             let acl = (name == ACCESS_ACL).then(|| attrs.acl()).flatten();
             return acl.map(|acl| acl.encode()).or_else(|| attrs.xattrs.remove(name)).ok_or(Errno::NODATA);
         }
@@ -326,7 +340,7 @@ impl FileSystem {
 
     /// The names of the extended attributes that `caller` may know of, each followed by a NUL.
     pub async fn xattr_names(&self, caller: Caller, ino: Ino) -> Result<Vec<u8>> {
-        Ok(xattr_names_of(caller, &self.current(&self.0.site.fresh().await, ino).await?.attrs))
+        Ok(xattr_names_of(caller, &self.attrs_with_staged(ino).await?))
     }
 
     /// Sets an extended attribute, or removes it. Fails unless its being there matches `must_exist`.
@@ -352,6 +366,9 @@ impl FileSystem {
             return self.set_acl(caller, ino, name, value, false).await;
         }
         self.refuse_samba_without_module(caller)?;
+        if self.stage_stream(caller, ino, (&name, value.as_deref()), must_exist).await? {
+            return Ok(());
+        }
         let Some(must_exist) = must_exist else {
             return self.change_attrs(caller, ino, vec![AttrChange::Xattr { name, value }], None).await;
         };

@@ -13,6 +13,7 @@ use hawser_tree::{At, Call, Ino, Item, Reader};
 use crate::callers::process::groups_of;
 use crate::error::Cause;
 use crate::open::file::{OpenFile, State};
+use crate::samba::streams::has_streams;
 use crate::{Caller, Errno, FileSystem, Result};
 
 const READABLE_TO_ALL: u16 = 0o044;
@@ -60,7 +61,7 @@ impl FileSystem {
     async fn save_before_exposing(&self, item: &Item) -> Result<()> {
         self.save_rewrites(item.ino).await?;
         let has_bytes = |item: &Item| item.body.bytes_apart().is_some();
-        let may_expose = item.body.is_directory() || has_bytes(item);
+        let may_expose = item.body.is_directory() || has_bytes(item) || has_streams(&item.attrs);
         let Some(ask) = self.0.ask_neighbours.get().filter(|_| may_expose) else { return Ok(()) };
         let (site, have_saved) = (&self.0.site, ask(ToSave::Rewrites(item.ino)).await);
         let mut silent = Vec::from_iter(site.nodes().iter().map(|node| node.member.id));
@@ -135,7 +136,7 @@ impl FileSystem {
                 self.save_if_written(&file, &file.turn.lock().await).await?;
             }
         }
-        Ok(())
+        self.remove_overwritten_streams(is_within).await
     }
 
     /// Tells whether a file is `top`, or beneath it.
@@ -183,7 +184,7 @@ impl FileSystem {
         }
     }
 
-    fn is_public(&self, Item { ino, attrs, .. }: &Item) -> bool {
+    pub(crate) fn is_public(&self, Item { ino, attrs, .. }: &Item) -> bool {
         let rows = self.0.site.view();
         attrs.mode & READABLE_TO_ALL == READABLE_TO_ALL
             && !attrs.xattrs.contains_key(ACCESS_ACL)

@@ -42,6 +42,8 @@ impl SystemCall {
         let number = words.next()?.parse().ok()?;
         let arguments: Vec<u64> =
             words.map_while(|word| u64::from_str_radix(word.strip_prefix("0x")?, 16).ok()).collect();
+        // A worker of `io_uring` has no place in the program, and shows the call of the thread that started it.
+        arguments.last().filter(|instruction| **instruction != 0)?;
         Some(Self { thread, number, arguments: *arguments.first_chunk()? })
     }
 

@@ -12,6 +12,7 @@
 //! The kernel also keeps each directory's parent, for `..`. That is [put right](super::moves) by a lookup too.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
@@ -32,6 +33,7 @@ use tokio::task::JoinHandle;
 use super::errands::Errand;
 use super::moves::Mover;
 use super::node_ids::{Directories, REMEMBERED_THREADS};
+use super::page_drops::drop_pages;
 use super::pulse::outdatable;
 use super::vacated::Vacated;
 use crate::file_system::now;
@@ -47,8 +49,6 @@ const TRIES_TO_REFRESH: usize = 100;
 
 /// A lookup may need the lock on the root, and a call that has that may be waiting for the refresh.
 const LONGEST_LOOKUP: Duration = Duration::from_secs(5);
-
-const DROPPING_THREADS: usize = 16;
 
 /// No file has this attribute. The kernel lets anybody ask to remove one of its kind, and locks the inode for that.
 pub(super) const PROBE_XATTR: &str = "system.hawser.probe";
@@ -256,8 +256,9 @@ impl Cache for KernelCache {
         for (_, event) in &applied.events {
             let (Event::Inode(ino) | Event::Unlinked(ino)) = *event else { continue };
             let is_in_kernel = nameless.lock().is_in_kernel(ino);
+            // Not `stat`, which for each member of a merged directory would read all the others.
             if is_in_kernel
-                && rows.stat(ino).is_err()
+                && rows.tree().owner_of(ino).is_none()
                 && let Ok(item) = before.stat(ino)
             {
                 nameless.lock().keep(ino, item);
@@ -305,12 +306,13 @@ impl Cache for KernelCache {
         let mut files = outdatable(&self.fs);
         files.retain(|file| !written.contains(file));
         // The message waits for any page that is being read, and so for the majority. It must not hold a thread of the runtime.
-        for share in files.chunks(files.len().div_ceil(DROPPING_THREADS).max(1)) {
-            let (ids, notifier) = (Vec::from_iter(share.iter().map(|file| file.0)), notifier.clone());
-            let drop_all = move || ids.into_iter().for_each(|id| _ = notifier.inval_inode(INodeNo(id), 0, 0));
-            if let Err(error) = thread::Builder::new().spawn(drop_all) {
-                tracing::warn!(%error, "cannot have the kernel drop the pages of mappings");
-            }
+        let notifier = notifier.clone();
+        let drop_range = move |file: Ino, Range { start, end }: Range<u64>| {
+            // It fails only if the file or the mount is gone.
+            let _ = notifier.inval_inode(INodeNo(file.0), start as i64, (end - start) as i64);
+        };
+        if let Err(error) = thread::Builder::new().spawn(move || drop_pages(&files, drop_range)) {
+            tracing::warn!(%error, "cannot have the kernel drop the pages of mappings");
         }
     }
 }

@@ -18,6 +18,7 @@ mod locks;
 mod moves;
 mod names;
 pub(crate) mod node_ids;
+pub(crate) mod page_drops;
 pub(crate) mod pulse;
 mod replies;
 pub(crate) mod risks;
@@ -30,6 +31,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::Ordering;
@@ -56,6 +58,7 @@ use self::pulse::Pulse;
 use self::risks::{Risk, Unfit};
 use crate::crew::Crew;
 use crate::gate::Device;
+use crate::gate::sentry::Posts;
 use crate::locks::directories::DirectoryLocks;
 use crate::samba::socket::Socket;
 use crate::{Errno, FileSystem, Gate, editors::editors_file, locate};
@@ -216,12 +219,14 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         risks::judge(found, &accepted_risks)?;
         cache.notifier.get_or_init(|| session.notifier());
         drop(crew.set(Crew::new(session.as_fd(), threads).map_err(failed)?.recalled_when_idle()));
-        if let Some(Err(error)) = gate.start_sentry(device, session.as_fd().as_raw_fd()) {
+        let (to_sentry, to_watchdog) = UnixStream::pair().map_err(failed)?;
+        let posts = Posts { queue: session.as_fd().as_raw_fd(), watchdog: to_watchdog.as_raw_fd() };
+        if let Some(Err(error)) = gate.start_sentry(device, posts) {
             tracing::warn!(error, "while this node is paused, its mappings will miss other nodes' saves");
         }
         let session = session.spawn().map_err(failed)?;
         fs.0.device.get_or_init(|| device);
-        watchdog::start(device);
+        watchdog::start(device, to_sentry);
         let may_bypass = fs.0.can_bypass.load(Ordering::Relaxed);
         let guarding = tokio::spawn(guard(gate, device, may_bypass, accepted_risks, guarded_sender)).into();
         let setting =

@@ -16,12 +16,19 @@ pub enum Risk {
     UnguardedCopies,
     /// The node cannot see which system call a request is for.
     HiddenPrograms,
+    /// Programs may use the mount that have no id in the node's PID namespace.
+    OutsidePrograms,
 }
 
 impl Risk {
     /// Every one.
-    pub const ALL: [Self; 4] =
-        [Self::LostSync, Self::MixedReads, Self::UnguardedCopies, Self::HiddenPrograms];
+    pub const ALL: [Self; 5] = [
+        Self::LostSync,
+        Self::MixedReads,
+        Self::UnguardedCopies,
+        Self::HiddenPrograms,
+        Self::OutsidePrograms,
+    ];
 
     /// As the administrator gives it.
     pub fn name(self) -> &'static str {
@@ -30,6 +37,7 @@ impl Risk {
             Self::MixedReads => "mixed-reads",
             Self::UnguardedCopies => "unguarded-copies",
             Self::HiddenPrograms => "hidden-programs",
+            Self::OutsidePrograms => "outside-programs",
         }
     }
 
@@ -49,6 +57,10 @@ impl Risk {
             Self::HiddenPrograms => (
                 "a write with RWF_APPEND or RWF_NOAPPEND could be misplaced, and a copy could give zeros or stop early",
                 "a start as root with CAP_SYS_PTRACE, and the /proc of the node's own namespace",
+            ),
+            Self::OutsidePrograms => (
+                "if programs outside this container use the mount, their copies could give zeros or stop early, and their RWF_APPEND could be misplaced",
+                "the host's PID namespace",
             ),
         }
     }

@@ -3,12 +3,16 @@
 //! A thread that has the kernel drop a file's pages waits for the reads of them that are in progress, and no signal
 //! ends that wait. Once the node is killed nobody answers those reads. The kernel would fail them when the last
 //! thread had gone, and so never. So another process aborts the connection as soon as this one begins to end.
+//! It first lets the gate's [sentry](crate::gate::sentry), if there is one, drop the pages of mappings.
 
 use std::fs::File;
 use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::thread;
+use std::time::Duration;
 
 use nix::unistd::setfsuid;
 use rustix::fs::{Mode, OFlags, fstat, open, openat};
@@ -18,11 +22,16 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use crate::gate::Device;
 
 /// The signals that ask a node to stop may come to all of its processes, and it still has files to save then.
-const SCRIPT: &str = "trap '' HUP INT QUIT TERM; trap : USR1; read -r _; echo 1";
+/// `USR1` may come again with each further thread that ends.
+const SCRIPT: &str =
+    "trap '' HUP INT PIPE QUIT TERM; trap : USR1; read -r _; trap '' USR1; echo >&2; read -r _ <&2; echo 1";
+
+/// A gate that is paused never answers. Nor does one that is killed while it waits for a page: it too may need the abort to finish dying.
+const LONGEST_WAIT_FOR_SENTRY: Duration = Duration::from_secs(5);
 
 /// Watches over the mount that has this device, for as long as this process lives.
-pub(super) fn start(device: Device) {
-    thread::spawn(move || match watch(device) {
+pub(super) fn start(device: Device, sentry: UnixStream) {
+    thread::spawn(move || match watch(device, sentry) {
         Ok(()) => tracing::warn!("the mount's watchdog has been ended"),
         Err(error) => {
             tracing::info!(%error, "the mount has no watchdog; after a kill it may need `umount -f`")
@@ -32,10 +41,11 @@ pub(super) fn start(device: Device) {
 
 /// The watchdog gets its signal when the calling thread ends.
 #[expect(unsafe_code, reason = "only the child itself can ask for that signal")]
-fn watch(device: Device) -> io::Result<()> {
+fn watch(device: Device, sentry: UnixStream) -> io::Result<()> {
+    sentry.set_read_timeout(Some(LONGEST_WAIT_FOR_SENTRY))?;
     let mut shell = Command::new("/bin/sh");
     shell.args(["-c", SCRIPT, "hawser-watchdog"]).env_clear().current_dir("/");
-    shell.stdin(Stdio::piped()).stdout(abort_switch(device)?).stderr(Stdio::null());
+    shell.stdin(Stdio::piped()).stdout(abort_switch(device)?).stderr(OwnedFd::from(sentry));
     // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
     unsafe { shell.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::USR1))?)) };
     let mut watchdog = shell.spawn()?;

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use self::reads::Reads;
-use self::sentry::{Beat, Sentry};
+use self::sentry::{Beat, Posts, Sentry};
 use self::stand_ins::StandIns;
 use crate::Errno;
 use crate::callers::inquiry::Inquiry;
@@ -56,7 +56,7 @@ enum Request {
     /// The reply is `Result<(), String>`.
     StartSentry {
         device: Device,
-        queue: i32,
+        posts: Posts,
     },
     Beat(Beat),
     Inquire(Inquiry),
@@ -126,8 +126,8 @@ impl Gate {
     }
 
     /// See [`Sentry::start`]. It blocks.
-    pub(crate) fn start_sentry(&self, device: Device, queue: i32) -> Option<Result<(), String>> {
-        self.ask(&Request::StartSentry { device, queue })
+    pub(crate) fn start_sentry(&self, device: Device, posts: Posts) -> Option<Result<(), String>> {
+        self.ask(&Request::StartSentry { device, posts })
     }
 
     /// It blocks.
@@ -183,7 +183,7 @@ pub fn keep_gate(mountpoint: &Path) -> io::Result<()> {
             answer()
         }
     }
-    duties.sentry.get().inspect(|sentry| sentry.end_waits());
+    duties.sentry.get().inspect(|sentry| sentry.end_connection());
     duties.reads.get().map_or(Ok(()), |reads| reads.drop_all_pages())
 }
 
@@ -207,8 +207,8 @@ impl Duties {
                     reads::guard(&self.mountpoint, device, may_bypass).map(|it| _ = self.reads.set(it));
                 codec::encode(&guarding.map_err(|error| powers::unguarded(&error)))
             }
-            Request::StartSentry { device, queue } => {
-                let started = Sentry::start(device, queue).map(|it| _ = self.sentry.set(it));
+            Request::StartSentry { device, posts } => {
+                let started = Sentry::start(device, posts).map(|it| _ = self.sentry.set(it));
                 codec::encode(&started.map_err(|error| error.to_string()))
             }
             Request::Beat(beat) => {

@@ -7,6 +7,7 @@
 //!
 //! That is not enough while the file changes: the kernel takes the size and the pages at different moments, and can
 //! send zeros that no version had. So the gate also sets `O_DIRECT` on the descriptor, which keeps such a call from both.
+//! A worker of `io_uring` does not show which descriptor it has, and may have none. So its `splice` is refused.
 
 use std::mem::offset_of;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
@@ -152,6 +153,9 @@ impl Reads {
                 copies_from = offset_of_copy(call, source.as_fd());
             }
         }
+        if call.is_none() && self.may_bypass && is_splicing_for_ring(caller) {
+            return respond(Response::FAN_DENY);
+        }
         if catch_up(file).is_err() {
             return respond(Response::FAN_DENY);
         }
@@ -203,6 +207,11 @@ fn source_of(thread: u32, call: SystemCall, file: BorrowedFd) -> Option<OwnedFd>
     };
     let source = borrow(Process::of_thread(thread)?.pid() as i32, descriptor as i32).ok()?;
     (identity(&source, "").ok()? == identity(file, "").ok()?).then_some(source)
+}
+
+/// Only the kernel's own stack tells that from a read.
+fn is_splicing_for_ring(thread: u32) -> bool {
+    fs::read_to_string(format!("/proc/{thread}/stack")).is_ok_and(|stack| stack.contains(" io_splice+"))
 }
 
 /// The kernel looks at the flag only once the call may pass.

@@ -3,4 +3,5 @@
 //! Neither waits for a link, and neither refuses a save.
 
 pub(crate) mod guard;
+pub(crate) mod marks;
 pub(crate) mod watch;

@@ -10,14 +10,12 @@ use std::time::Duration;
 use hawser_model::{Document, Kind, Name, Notice};
 use hawser_site::{Family, Lock, Mode, View};
 use hawser_tree::{At, Companion, Ino};
-use parking_lot::Mutex;
 
 use crate::FileSystem;
 use crate::callers::process::Process;
 use crate::file_system::now;
 use crate::locks::lock_files::{document_of, is_shortened_mark_of};
 use crate::open::handles::Handle;
-use crate::recent::Recent;
 
 /// How often to [look](Watch::look).
 pub const LOOK_EVERY: Duration = Duration::from_millis(200);
@@ -26,24 +24,8 @@ const LOOKS_BEFORE_NOTICE: u64 = 3;
 const LOOKS_BETWEEN_LOOKUPS: u64 = 5;
 
 const MAX_PER_USER: usize = 512;
-const REMEMBERED_LOCK_FILES: usize = 2048;
 /// How far a directory is read for the document of a lock file that has only part of its name.
 const SEARCHED_NAMES: usize = 4096;
-
-/// The lock files that have been made on this node, and by whom.
-pub(crate) struct LockFiles(Mutex<Recent<At, u32>>);
-
-impl LockFiles {
-    pub fn new() -> Self {
-        Self(Recent::new(REMEMBERED_LOCK_FILES).into())
-    }
-
-    pub fn note_made(&self, at: &At, uid: u32) {
-        if document_of(&at.name).is_some() {
-            self.0.lock().insert(at.clone(), uid);
-        }
-    }
-}
 
 /// What shows that a file is being edited.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -71,7 +53,7 @@ impl Watch {
     pub fn look(&mut self, fs: &FileSystem) -> BTreeSet<Notice> {
         let handles = fs.0.handles.those(|_| true).into_iter().filter(|handle| is_editing(fs, handle));
         let mut signs = Vec::from_iter(handles.map(|handle| (Sign::Handle(handle.file.ino), handle.uid)));
-        signs.extend(fs.0.lock_files.0.lock().iter().map(|(at, uid)| (Sign::LockFile(at.clone()), *uid)));
+        signs.extend(fs.0.lock_files.all().into_iter().map(|(at, uid)| (Sign::LockFile(at), uid)));
         let (rows, since, mut before) =
             (fs.0.site.view(), now().parts().0 as u32, std::mem::take(&mut self.0));
         for key in signs {
@@ -121,16 +103,7 @@ impl Sighting {
             Sign::Handle(file) => return Some(*file),
             Sign::LockFile(at) => (at, rows.tree()),
         };
-        let is_there = |view: &hawser_tree::View| {
-            let copies = view.copies_of(at.dir, &at.name).into_iter().flatten().map(|(_, copy)| copy);
-            view.lookup(at.dir, &at.name).into_iter().chain(copies).any(|it| it.author == view.site())
-        };
-        if !is_there(&view) {
-            // It may have been made again since `rows`.
-            let mut made = fs.0.lock_files.0.lock();
-            if !is_there(&fs.0.site.view().tree()) {
-                made.remove(at);
-            }
+        if !fs.0.lock_files.is_in_force(&fs.0.site, at) {
             return None;
         }
         let name = document_of(&at.name)?;

@@ -14,12 +14,14 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use hawser_file_state::Event;
-use hawser_site::{Family, Lock, Mode};
+use hawser_model::Place;
+use hawser_site::{Family, Lock, Mode, Site};
+use hawser_tree::Companion;
 use tokio::time::timeout;
 
 use crate::open::file::{OpenFile, RELEASE_FOLLOWS_WITHIN};
 use crate::open::handles::Handle;
-use crate::sqlite::is_on_database;
+use crate::sqlite::{Taken, is_on_database};
 use crate::{Errno, FileSystem, HandleId, Result};
 
 /// How long a release may take to arrive from the kernel, or from another node.
@@ -41,9 +43,15 @@ pub struct LockRequest {
 }
 
 impl LockRequest {
-    async fn on(self, handle: &Handle, mode: Mode) -> Lock {
+    async fn on(self, site: &Site, handle: &Handle, mode: Mode) -> Lock {
         let Self { family, owner, pid, range, .. } = self;
-        let place = Some(handle.file.state.lock().await.item.place.clone()).filter(|_| handle.by_real_name);
+        let state = handle.file.state.lock().await;
+        // It is by this name that a lock on an index keeps other nodes out, be its database a conflict copy or not.
+        let is_index = |it: &Place| matches!(Companion::of(&it.name), Some((Companion::Index, _)));
+        let place = match handle.by_real_name {
+            true => Some(state.item.place.clone()),
+            false => site.view().tree().shown_place(&state.item).filter(is_index),
+        };
         Lock { file: handle.file.ino, place, family, owner, pid, uid: handle.uid, range, mode }
     }
 }
@@ -56,13 +64,13 @@ impl FileSystem {
     pub async fn lock(&self, request: LockRequest, mode: Mode, wait: bool) -> Result<bool> {
         let (site, handle) = (&self.0.site, self.0.handles.get(request.handle)?);
         let (file, owner) = (handle.file.clone(), (request.family, request.owner));
-        let lock = request.clone().on(&handle, mode).await;
+        let lock = request.clone().on(site, &handle, mode).await;
         if !site.has_room_for(&lock, false).await {
             return Err(Errno::NOLCK);
         }
         if !wait
             && (self.would_intrude(&handle, &request).await
-                || self.is_beside_anothers_log(&handle, &request).await
+                || self.would_misjudge_log(&handle, &request)
                 || self.is_database_busy(&handle, &lock).await)
         {
             return Err(Errno::AGAIN);
@@ -87,21 +95,22 @@ impl FileSystem {
                 .await
                 .unwrap_or(Err(Errno::NOTCONN))?;
         }
-        if wait {
-            site.lock(lock.clone()).await;
-        } else if site.try_lock(lock.clone()).await.is_err() {
-            // A handle's locks end at its release, and `close` returns without waiting for that. So
-            // the holder may have gone already, as in `flock -n f one; flock -n f two`.
-            if lock.family == Family::Flock {
-                let _ = timeout(RELEASE_GRACE, site.until_free(&lock)).await;
+        let is_granted = match self.take_slot(&file, &lock, database.is_some(), wait).await {
+            None => false,
+            Some(Taken::Wholly) => true,
+            Some(Taken::No) => self.lock_in_site(&file, &lock, wait).await,
+            Some(Taken::Here(slot)) => {
+                let is_granted = self.lock_in_site(&file, &lock, wait).await;
+                if is_granted {
+                    slot.keep();
+                }
+                is_granted
             }
-            drop(file.releasing.write().await);
-            if !site.seems_free(&lock) || site.try_lock(lock.clone()).await.is_err() {
-                handle.note_lock(&lock, false);
-                return Err(Errno::AGAIN);
-            }
+        };
+        handle.note_lock(&lock, is_granted);
+        if !is_granted {
+            return Err(Errno::AGAIN);
         }
-        handle.note_lock(&lock, true);
         if is_first {
             self.note_if_outdated(&handle, &request);
         }
@@ -127,6 +136,25 @@ impl FileSystem {
         Ok(!state.pages.is_current())
     }
 
+    /// Returns whether the site log has granted `lock`.
+    async fn lock_in_site(&self, file: &OpenFile, lock: &Lock, wait: bool) -> bool {
+        let site = &self.0.site;
+        if wait {
+            site.lock(lock.clone()).await;
+            return true;
+        }
+        if site.try_lock(lock.clone()).await.is_ok() {
+            return true;
+        }
+        // A handle's locks end at its release, and `close` returns without waiting for that. So
+        // the holder may have gone already, as in `flock -n f one; flock -n f two`.
+        if lock.family == Family::Flock {
+            let _ = timeout(RELEASE_GRACE, site.until_free(lock)).await;
+        }
+        drop(file.releasing.write().await);
+        site.seems_free(lock) && site.try_lock(lock.clone()).await.is_ok()
+    }
+
     /// The kernel names a handle's locks by its address, which a new handle may have before the old one's release is done,
     /// or has even arrived. This waits for that release, so that the new one does not inherit its locks.
     async fn outwait_namesake(&self, handle: &Handle, owner: (Family, u64)) {
@@ -147,7 +175,10 @@ impl FileSystem {
     pub async fn test_lock(&self, request: LockRequest, mode: Mode) -> Result<Option<Lock>> {
         let handle = self.0.handles.get(request.handle)?;
         let database = self.database_indexed_by(&handle, &request).await;
-        let (site, lock) = (&self.0.site, request.on(&handle, mode).await);
+        let (site, lock) = (&self.0.site, request.on(&self.0.site, &handle, mode).await);
+        if let Some(held) = handle.file.slots.in_the_way(&lock) {
+            return Ok(Some(held));
+        }
         // Samba asks before each read, which another node's unsaved writes must not stop.
         let Some(database) = database else { return Ok(site.test_for_programs_lock(lock).await) };
         // SQLite asks a hundred times while another node has the index, and again if that has only just let go.
@@ -162,7 +193,8 @@ impl FileSystem {
         };
         let gives_way = self.gives_way(&handle.file, database, held.is_none()).await;
         if gives_way {
-            self.wait_for_index(&handle, database, std::future::pending::<()>()).await;
+            // Those behind it give way in turn, so it must not sleep on once it is first.
+            self.wait_for_index(&handle, database, site.watch_locks(|| !self.is_behind(database))).await;
         }
         Ok(held.or(gives_way.then_some(Lock { mode: Mode::Exclusive, ..lock })))
     }
@@ -174,13 +206,10 @@ impl FileSystem {
             return Ok(());
         }
         handle.pages_were_dropped(&mut *handle.file.state.lock().await);
-        let (site, file, lock) = (&self.0.site, &handle.file, request.on(&handle, Mode::Shared).await);
+        let (site, file, lock) =
+            (&self.0.site, &handle.file, request.on(&self.0.site, &handle, Mode::Shared).await);
         if !site.has_room_for(&lock, true).await {
             return Err(Errno::NOLCK);
-        }
-        if let Some(samba) = &handle.samba {
-            // That fails the save, and the lock goes all the same.
-            let _ = self.refuse_if_in_doubt(&handle, samba).await;
         }
         self.save_and_unlock(&handle, lock.family, lock.owner, lock.range).await?;
         // Windows programs lock and unlock ranges in the middle of a save.
@@ -214,6 +243,7 @@ impl FileSystem {
         if family == Family::Posix {
             self.keep_locked_for_index(handle, owner, &range).await;
             self.leave_index(&handle.file, owner, &range).await;
+            handle.file.slots.release(owner, &range);
         }
         self.0.site.unlock(handle.file.ino, family, owner, range).await;
         self.finish_unlocked(&handle.file).await;

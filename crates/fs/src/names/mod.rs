@@ -243,7 +243,7 @@ impl FileSystem {
         let before = site.view().position();
         // If another site's change has already displaced it, the kernel starts the call again.
         let item = self.call_for(caller.into(), call).await?.map_err(Cause::errno)?.ok_or(Errno::STALE)?;
-        self.0.lock_files.note_made(&at, caller.uid);
+        self.0.lock_files.note_made(&at, &item, caller.uid, process);
         self.remember(before, &item, at);
         self.0.editors.lock().made(editor, name, &item);
         Ok(item)
@@ -259,17 +259,22 @@ impl FileSystem {
         let _claim = self.claim_for_removal(caller, &at, ShareMode::REMOVAL).await?;
         self.admit_rewrite_at(caller, &at).await?;
         self.check_removal_by_connection(caller, &at)?;
-        if !self.keep_commits(caller, &at).await {
-            self.complete_database(dir, &at.name).await?;
+        let removal = self.remove_name(caller, &at);
+        match self.keep_commits(caller, &at).await? {
+            true => removal.await,
+            false => self.completing_database(&at, removal).await,
         }
+    }
+
+    async fn remove_name(&self, caller: Caller, at: &At) -> Result<()> {
         if is_lock_name(&at.name) {
-            self.remove_copies_of_lock(caller.uid, &at).await;
+            self.remove_copies_of_lock(caller.uid, at).await;
         }
-        self.outwait_release_of(&at).await;
+        self.outwait_release_of(at).await;
         let editor = Editor::new(self.0.threads.process_of(caller.thread), caller.uid);
-        let remover = self.remover(editor, &at, self.address(&at)).await;
+        let remover = self.remover(editor, at, self.address(at)).await;
         let call = self.call_for(caller.into(), Call::Unlink(at.clone(), remover));
-        self.removing(&at, call).await?.map(drop).map_err(Cause::errno)
+        self.removing(at, call).await?.map(drop).map_err(Cause::errno)
     }
 
     pub(crate) fn version_at(&self, at: &At) -> Option<Seen> {
@@ -338,7 +343,7 @@ impl FileSystem {
         self.admit_rewrite_at(caller, &to).await?;
         self.admit_rename(&from, &to, mode).await?;
         if mode == RenameMode::Replace {
-            self.keep_commits(caller, &to).await;
+            self.keep_commits(caller, &to).await?;
         }
         let (source_name, target_name) = (self.address(&from), self.address(&to));
         let rules = self.0.site.view().tree().genesis().names;
@@ -375,7 +380,7 @@ impl FileSystem {
             .await?
             .map_err(stale_if_changed)?;
         let Some(moved) = moved else { return Ok(()) };
-        self.note_log(caller.uid, &moved).await;
+        self.0.site.note_logs(caller.uid, &moved).await;
         let Some(editor) = editor else { return Ok(()) };
         let describe = |from, to, file: &Item, after| {
             let is_foreign = self.0.site.view().tree().may_hold_foreign_work(file);

@@ -96,7 +96,7 @@ impl FileSystem {
         self.save_each(|_| true).await
     }
 
-    /// Saves the files that are `wanted`, side by side.
+    /// Saves the files that are `wanted`, side by side, and then all streams.
     pub(crate) async fn save_each(&self, wanted: fn(&State) -> bool) -> Result<()> {
         let mut saves = JoinSet::new();
         for file in self.0.files.all() {
@@ -108,12 +108,13 @@ impl FileSystem {
             });
         }
         // In a task of its own, since a save must run to its end.
+        let fs = self.clone();
         let all = async move {
             let mut outcome = Ok(());
             while let Some(saved) = saves.join_next().await {
                 outcome = outcome.and(saved.unwrap_or(Err(Errno::NOTCONN)));
             }
-            outcome
+            outcome.and(fs.save_streams_older_than(Duration::ZERO).await)
         };
         tokio::spawn(all).await.unwrap_or(Err(Errno::NOTCONN))
     }

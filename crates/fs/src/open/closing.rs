@@ -186,14 +186,16 @@ impl FileSystem {
             return None;
         }
         let began_afresh = state.progress.began_afresh(handle.id);
-        let keeps_records = state.progress.keeps_records(handle.id);
-        drop(state);
         // Another program may have read these records and built on them, though it has not written yet.
-        let is_partner =
-            |it: &Handle| it.file.ino == file.ino && it.may_write() && it.process != handle.process;
-        if keeps_records && !self.0.handles.those(is_partner).is_empty() {
+        let is_partner = |it: &Handle| {
+            let shows_reads = it.bypasses_cache && !it.could_be_mapped();
+            (it.file.ino == file.ino && it.may_write() && it.process != handle.process)
+                && (state.progress.may_be_known(handle.id) || !shows_reads || it.has_part_in(&state))
+        };
+        if state.progress.keeps_records(handle.id) && !self.0.handles.those(is_partner).is_empty() {
             return None;
         }
+        drop(state);
         // Afterwards the handle may be left with the last finished version.
         let saved = self.save_if_written(file, &turn).await;
         let half = file.state.lock().await.base();

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use hawser_file_state::{FileState, SAVE_AFTER};
-use hawser_model::{AttrChange, Body, Content, Time};
+use hawser_model::{AttrChange, Body, Content, Op, Time};
 use hawser_site::{Family, Grant, Position, Site, SitePin, View};
 use hawser_tree::{Basis, Ino, Item, UNFINISHED_XATTR};
 use tokio::sync::{Mutex, MutexGuard, RwLock, watch};
@@ -40,6 +40,7 @@ pub(crate) struct OpenFile {
     pub state: Mutex<State>,
     /// Who may hold locks on the file, and through which handle they last asked.
     pub lock_owners: parking_lot::Mutex<HashMap<(Family, u64), HandleId>>,
+    pub slots: crate::sqlite::Slots,
     /// If it was created with `O_EXCL`, until it is first finished or closed.
     pub maker: parking_lot::Mutex<Option<Maker>>,
     /// Shared by the releases in progress, so that they can be waited for.
@@ -79,6 +80,8 @@ pub(crate) struct State {
     pub unshown_changes: Vec<AttrChange>,
     /// See [`hawser_tree::LastShown::has_other_access`].
     pub has_other_access: bool,
+    /// See [`hawser_tree::LastShown::guards`].
+    pub guards: Vec<Op>,
     /// It is a conflict copy with no name to take back: while open, it was renamed over one, or came back as one after its removal.
     pub has_lost_no_name: bool,
     /// Up to this it needs no room under a quota.
@@ -199,6 +202,7 @@ impl OpenFile {
             shown: true,
             unshown_changes: Vec::new(),
             has_other_access: false,
+            guards: Vec::new(),
             has_lost_no_name: false,
             size_at_open: content.size,
             position,
@@ -226,6 +230,7 @@ impl OpenFile {
             state: state.into(),
             reaches: parking_lot::Mutex::default(),
             lock_owners: Default::default(),
+            slots: Default::default(),
             maker: Default::default(),
             releasing: RwLock::new(()),
             refreshing: Mutex::new(()),

@@ -232,7 +232,12 @@ struct Restatement {
 impl State {
     pub fn last_shown(&self) -> Box<LastShown> {
         let (changes, has_other_access) = (self.unshown_changes.clone(), self.has_other_access);
-        Box::new(LastShown { changes, has_other_access, ..LastShown::of(&self.item) })
+        Box::new(LastShown {
+            changes,
+            has_other_access,
+            guards: self.guards.clone(),
+            ..LastShown::of(&self.item)
+        })
     }
 
     /// What the state machine says, unless the file has a `role` in a database.

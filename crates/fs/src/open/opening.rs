@@ -83,7 +83,7 @@ impl FileSystem {
         if caller.uid != 0 && !access.truncate && self.is_withheld_from(caller, &state.item) {
             return Err(if state.shown { Errno::ACCESS } else { Errno::STALE });
         }
-        if self.is_closed_ahead(caller, &state.item, rights) {
+        if self.is_closed_ahead(caller, &state.item, rights) || self.is_due_back(caller, ino, &state) {
             return Err(Errno::ACCESS);
         }
         while !access.truncate && state.unsaved.is_none() && !site.keep_within_reach(state.base()).await {
@@ -102,6 +102,13 @@ impl FileSystem {
         }
 
         state.size_at_open = state.size_at_open.max(state.base().size);
+        // A later writer may come by the file's new path, and does not speak for the first.
+        if (access.write || access.truncate)
+            && (state.guards.is_empty()
+                || self.0.handles.those(|it| it.file.ino == ino && it.may_write()).is_empty())
+        {
+            state.guards = rows.tree().guards_at_open(&state.item);
+        }
 
         let (mut way, mut is_stale) = (Way { is_blind: true, ..Way::default() }, false);
         if let Some((at, by_conflict_name)) = self.reached_by(&rows, ino) {
@@ -165,6 +172,24 @@ impl FileSystem {
         let groups = [groups_of(caller.thread).unwrap_or_default(), vec![caller.gid]].concat();
         later.iter().any(|it| !it.grants(caller.uid, &groups, rights))
             || above.iter().any(|it| !it.grants(caller.uid, &groups, SEARCH))
+    }
+
+    /// Whether another site has moved the file from behind a barrier that its writer here relies on, and the caller may not pass.
+    /// Only the save takes it back, and every handle on this node reads the writes before that.
+    fn is_due_back(&self, caller: Caller, ino: Ino, state: &State) -> bool {
+        if caller.uid == 0 || state.guards.is_empty() {
+            return false;
+        }
+        let barriers = self.0.site.view().tree().barriers_overdue(&state.guards);
+        if barriers.is_empty() {
+            return false;
+        }
+        let writers = self.0.handles.those(|it| it.file.ino == ino && it.may_write());
+        let groups = [groups_of(caller.thread).unwrap_or_default(), vec![caller.gid]].concat();
+        let passed = self.0.site.view().tree().barriers_admitting(&state.guards, caller.uid, &groups);
+        (state.unsaved.is_some() || !writers.is_empty())
+            && writers.iter().all(|writer| writer.uid != caller.uid)
+            && !barriers.difference(&passed).all(|barrier| barrier.surely_admits(caller.uid, &groups))
     }
 
     pub(crate) fn add_handle(

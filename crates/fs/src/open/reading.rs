@@ -1,6 +1,7 @@
 //! Reading an open file: its newest saved version, under the writes that are staged on this node.
 
 use bytes::Bytes;
+use hawser_file_state::Event;
 use hawser_model::Content;
 use hawser_site::BytesError;
 
@@ -62,6 +63,7 @@ impl FileSystem {
             }
             state.observe(site, &rows);
             self.check_lock_for_reading(&handle, &state.item)?;
+            state.note(Event::Read(handle.id));
             if is_for_cache {
                 let size = state.size();
                 state.pages.read(&(offset..offset.saturating_add(len as u64)), size);

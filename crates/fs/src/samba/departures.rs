@@ -48,7 +48,7 @@ impl FileSystem {
         let doubt = self.refuse_if_in_doubt(&handle, samba).await;
         self.close_by(Some(thread), id, owner).await.and(doubt)?;
         self.note_finished(samba).await;
-        Ok(())
+        self.finish_streams(&samba.open).await
     }
 
     /// The kernel says that `user` syncs a descriptor. See [`Self::sync_as`].
@@ -61,7 +61,7 @@ impl FileSystem {
         if handle.file.state.lock().await.progress.unfinished().next().is_none() {
             self.note_finished(samba).await;
         }
-        Ok(())
+        self.finish_streams(&samba.open).await
     }
 
     /// The kernel says that the last has gone, perhaps before the node has heard that Samba has. See [`Self::release`].

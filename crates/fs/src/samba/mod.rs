@@ -10,6 +10,7 @@ pub(crate) mod news;
 mod old_paths;
 pub(crate) mod opens;
 pub(crate) mod resumptions;
+pub(crate) mod rewrites;
 pub(crate) mod share_modes;
 pub(crate) mod socket;
 pub(crate) mod stand_ins;

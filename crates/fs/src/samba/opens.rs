@@ -4,7 +4,7 @@
 //! A delete that waits for the file's last handle is claimed for as long.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hawser_tree::Ino;
 use parking_lot::Mutex;
@@ -13,6 +13,7 @@ use tokio::sync::{OnceCell, RwLock};
 use super::appends::Appended;
 use super::departures::Word;
 use super::resumptions::Attempt;
+use super::rewrites::SharedStreams;
 use super::share_modes::ShareMode;
 use super::wire::{Machine, Wish};
 use crate::locks::claims::{Claim, Use};
@@ -23,10 +24,12 @@ use crate::{Access, Caller, FileSystem, HandleId, Result};
 pub(crate) struct ClientOpen {
     pub(super) by: Program,
     pub(super) machine: Machine,
-    wish: Wish,
+    pub(super) wish: Wish,
     claim: Mutex<Option<(Ino, ShareMode, Claim)>>,
     pub(super) descriptors: Mutex<Vec<HandleId>>,
     presence: Mutex<Option<Presence>>,
+    /// The file whose streams it may change.
+    pub(super) streams: OnceLock<(Ino, SharedStreams)>,
 }
 
 /// For each file that this node's clients have open: how often, and the claim of a delete that waits for them.
@@ -63,8 +66,8 @@ pub(crate) struct Descriptor {
 
 impl ClientOpen {
     pub(super) fn new(by: Program, machine: Machine, wish: Wish) -> Arc<Self> {
-        let (claim, descriptors, presence) = Default::default();
-        Arc::new(Self { by, machine, wish, claim, descriptors, presence })
+        let (claim, descriptors, presence, streams) = Default::default();
+        Arc::new(Self { by, machine, wish, claim, descriptors, presence, streams })
     }
 
     /// Such an open goes on with no earlier save.
@@ -91,12 +94,15 @@ impl FileSystem {
     }
 
     /// Samba has opened `file`, with that `access`.
-    pub(super) async fn confirm_open(&self, open: &ClientOpen, file: Ino, access: u32) -> Result<()> {
+    pub(super) async fn confirm_open(&self, open: &Arc<ClientOpen>, file: Ino, access: u32) -> Result<()> {
         let mode = self.mode_of(&Wish { access, ..open.wish.clone() }, file);
         self.claim_mode(open, file, mode.when_open()).await?;
         *open.presence.lock() = Some(Presence::new(&self.0.samba_clients.open_counts, file));
-        // Each write to a stream is a save. So a file that Samba has made for it must be finished by then.
         if open.wish.stream_name().is_some() {
+            if mode.writes() {
+                self.join_streams(open, file).await;
+            }
+            // Each write to a new stream is a save. So a file that Samba has made for it must be finished by then.
             let descriptors = open.descriptors.lock().clone();
             for made in descriptors.into_iter().filter_map(|id| self.0.handles.get(id).ok()) {
                 if made.may_have_written() {

@@ -2,12 +2,14 @@
 //!
 //! Invariant: the rest is never written into the old version. It goes into the client's own half if that is all there, and the old version
 //! stays as a conflict copy. Otherwise it is refused, until the client reads the file, empties it or writes all of it.
+//! The node is told neither the offsets nor the reads of a stream, so there it is refused until the client empties that.
 //!
 //! The client may come to another node, and this one may have died. So the site has a note of each save, from its first write to its flush or close.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
 
+use hawser_file_state::Event;
 use hawser_model::{Body, Content, Level, Time, codec};
 use hawser_tree::storage::Key;
 use hawser_tree::{At, Ino};
@@ -15,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
 
-use super::opens::Descriptor;
+use super::opens::{ClientOpen, Descriptor};
 use super::wire::Machine;
 use crate::error::{Cause, broken};
 use crate::file_system::now;
@@ -25,6 +27,8 @@ use crate::{Caller, Edit, FileSystem, HandleId, Result};
 const COPIED_AT_ONCE: u64 = 1 << 20;
 /// No program goes on with a save after so long.
 const NOTES_LAST: Duration = Duration::from_secs(7 * 24 * 3600);
+const MAY_BE_THE_REST: &str =
+    "a client of Samba's may be going on with a save that was broken off, and must save the whole file again";
 
 /// What a save has done to the bytes that the file had. Each goes further than the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -115,18 +119,27 @@ pub(super) struct Attempt {
     note: Option<(Vec<u8>, Note)>,
 }
 
-impl Attempt {
-    fn clear(&mut self) {
-        (self.is_clear, self.size_before) = (true, None);
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct Attempts {
     /// The notes, while the fleet is below [`Level::SAMBA_MODULE`].
     own: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
     /// Shared by the handles that are being broken off, whose notes are about to change.
     pub(super) breaking_off: RwLock<()>,
+}
+
+/// A new length alone may be the last step of the broken save, and must not become the old version's.
+async fn doubt(handle: &Handle, is_doubted: bool) {
+    let _turn = handle.file.turn.lock().await;
+    handle.file.state.lock().await.note(Event::Doubt(handle.id, is_doubted));
+}
+
+/// The client has no broken save of the file to go on with.
+async fn clear(handle: &Handle, samba: &Descriptor) {
+    samba.attempt.lock().is_clear = true;
+    let was_doubted = samba.attempt.lock().size_before.take().is_some();
+    if was_doubted {
+        doubt(handle, false).await;
+    }
 }
 
 impl FileSystem {
@@ -150,6 +163,7 @@ impl FileSystem {
         match bearing {
             Bearing::Open => {
                 samba.attempt.lock().size_before = Some(size);
+                doubt(handle, true).await;
                 return Ok(());
             }
             Bearing::Doubtful => return Err(self.refuse_rest(handle).await),
@@ -163,7 +177,7 @@ impl FileSystem {
             Bearing::None => self.note_save(handle, samba, Depth::of(edit, size)).await,
         }
         self.forget_notes(keys).await;
-        samba.attempt.lock().clear();
+        clear(handle, samba).await;
         Ok(())
     }
 
@@ -174,7 +188,7 @@ impl FileSystem {
         self.forget_notes(keys).await;
         // Otherwise it reads a save of its own that may yet be broken off.
         if self.notes_for(handle, samba).is_empty() {
-            samba.attempt.lock().clear();
+            clear(handle, samba).await;
         }
     }
 
@@ -183,8 +197,8 @@ impl FileSystem {
         handle.samba.as_ref().is_some_and(|samba| !self.notes_for(handle, samba).is_empty())
     }
 
-    /// Call it before a flush, unlock or close. A new length alone may have been the last step of the broken save.
-    pub(crate) async fn refuse_if_in_doubt(&self, handle: &Handle, samba: &Descriptor) -> Result<()> {
+    /// Call it before a flush or close, which cannot succeed while the handle's new length is in [doubt].
+    pub(super) async fn refuse_if_in_doubt(&self, handle: &Handle, samba: &Descriptor) -> Result<()> {
         let Some(size) = samba.attempt.lock().size_before else { return Ok(()) };
         let state = handle.file.state.lock().await;
         if state.size() == size {
@@ -263,9 +277,7 @@ impl FileSystem {
     }
 
     async fn refuse_rest(&self, handle: &Handle) -> crate::Errno {
-        let error = broken(
-            "a client of Samba's may be going on with a save that was broken off, and must save the whole file again",
-        );
+        let error = broken(MAY_BE_THE_REST);
         let mut state = handle.file.state.lock().await;
         if handle.has_staged(&state) {
             state.abandoned.insert(handle.id, error);
@@ -345,16 +357,56 @@ impl FileSystem {
         self.set_note(key, Some(note)).await;
     }
 
+    /// Call it when `open` begins to rewrite the stream in the attribute `name`.
+    pub(super) async fn note_stream(&self, open: &ClientOpen, file: Ino, name: &[u8]) {
+        let Some(prefix) = self.prefix_for(open, file, Some(name)) else { return };
+        let note =
+            Note { machine: open.machine, handle: 0, file, at: now(), depth: Depth::Emptied, left: None };
+        self.set_note(prefix.number(rand::random()).as_ref().to_vec(), Some(note)).await;
+    }
+
+    pub(super) async fn forget_stream_notes(&self, open: &ClientOpen, file: Ino, name: &[u8]) {
+        self.forget_notes(self.notes_of(open, file, Some(name)).into_iter().map(|(key, _)| key).collect())
+            .await;
+    }
+
+    /// Call it before a change to a stream that no handle is rewriting.
+    pub(super) async fn check_stream_is_no_rest(
+        &self,
+        open: &ClientOpen,
+        file: Ino,
+        name: &[u8],
+        empties: bool,
+    ) -> Result<()> {
+        if empties {
+            self.forget_stream_notes(open, file, name).await;
+        } else if !self.notes_of(open, file, Some(name)).is_empty() {
+            return Err(broken(MAY_BE_THE_REST));
+        }
+        Ok(())
+    }
+
     fn key_prefix(&self, handle: &Handle, samba: &Descriptor) -> Option<Key> {
+        self.prefix_for(&samba.open, handle.file.ino, None)
+    }
+
+    /// For the bytes of `file`, or else for the attribute of one `stream`.
+    fn prefix_for(&self, open: &ClientOpen, file: Ino, stream: Option<&[u8]>) -> Option<Key> {
         let rows = self.0.site.view();
-        let at = rows.tree().locate(handle.file.ino)?;
+        let at = rows.tree().locate(file)?;
         let name = rows.tree().genesis().names.key(at.name.as_bytes());
-        Some(Key::new().number(at.dir.0).bytes(&name).bytes(b"/").number(samba.open.by.uid.into()))
+        let end = stream.map_or(b"/".to_vec(), |stream| [&b"\0"[..], stream, b"\0"].concat());
+        Some(Key::new().number(at.dir.0).bytes(&name).bytes(&end).number(open.by.uid.into()))
     }
 
     fn notes_for(&self, handle: &Handle, samba: &Descriptor) -> Vec<(Vec<u8>, Note)> {
-        let mut notes = self.key_prefix(handle, samba).map(|it| self.notes(it.as_ref())).unwrap_or_default();
-        notes.retain(|(_, note)| note.machine.may_be(samba.open.machine));
+        self.notes_of(&samba.open, handle.file.ino, None)
+    }
+
+    fn notes_of(&self, open: &ClientOpen, file: Ino, stream: Option<&[u8]>) -> Vec<(Vec<u8>, Note)> {
+        let mut notes =
+            self.prefix_for(open, file, stream).map(|it| self.notes(it.as_ref())).unwrap_or_default();
+        notes.retain(|(_, note)| note.machine.may_be(open.machine));
         notes
     }
 

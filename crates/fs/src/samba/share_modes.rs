@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::streams::folded;
 use super::wire::Wish;
 
 /// These are the bits of SMB's share mode.
@@ -41,9 +42,7 @@ impl ShareMode {
         let needed = NEEDS.iter().filter(|(bits, _)| wish.access & bits != 0).map(|(_, need)| need);
         let to_overwrite = if wish.access & MAXIMUM_ALLOWED != 0 { ALL } else { WRITE };
         let does = needed.fold(if wish.overwrites { to_overwrite } else { 0 }, |all, need| all | need);
-        let name = wish.stream_name();
-        let stream =
-            name.map(|name| crc32fast::hash(String::from_utf8_lossy(name).to_uppercase().as_bytes()));
+        let stream = wish.stream_name().map(|name| crc32fast::hash(folded(name).as_bytes()));
         let ends_streams = stream.is_none() && (wish.overwrites || does & DELETE != 0);
         Self { does, allows: wish.share as u8 & ALL, stream, ends_streams, is_on_directory }
     }

@@ -62,6 +62,7 @@ impl Socket {
             }
         });
         chores.spawn(fs.clone().spread_news());
+        chores.spawn(fs.clone().autosave_streams());
         loop {
             let accepted = self.listener.accept().await;
             while connections.try_join_next().is_some() {}
@@ -100,6 +101,10 @@ async fn converse(fs: FileSystem, stream: UnixStream) {
     if !matches!(fault, Fault::Gone(_)) {
         tracing::warn!("hung up on Samba's module: {fault}");
     }
+}
+
+fn yes_or_no(outcome: Result<()>) -> Answer {
+    outcome.map_or(Answer::No, |()| Answer::Yes)
 }
 
 /// An open that has yet to be allowed or refused: its file, and the task that finds out.
@@ -155,11 +160,7 @@ impl Connection {
                 let open = known(handle)?;
                 self.client.end_opening(&open);
                 self.inbox.watch(&self.fs, handle, file);
-                return Ok(self
-                    .fs
-                    .confirm_open(&open, file, access)
-                    .await
-                    .map_or(Answer::No, |()| Answer::Yes));
+                return Ok(yes_or_no(self.fs.confirm_open(&open, file, access).await));
             }
             Request::Ended { handle, word, deletes } => {
                 let open = known(handle)?;
@@ -167,7 +168,12 @@ impl Connection {
                     self.fs.claim_pending_delete(&open);
                 }
                 self.fs.end_open(&open, word).await;
+                // A handle on the file's own bytes has those to save first.
+                if word == Word::Closed && open.wish.stream_name().is_some() {
+                    return Ok(yes_or_no(self.fs.finish_streams(&open).await));
+                }
             }
+            Request::Flushes(handle) => return Ok(yes_or_no(self.fs.finish_streams(&known(handle)?).await)),
             Request::Gone(handle) if self.deferred.remove(&handle).is_some() => {}
             Request::Gone(handle) => {
                 self.let_go(&known(handle)?).await;
@@ -219,6 +225,7 @@ impl Connection {
     async fn let_go(&self, open: &Arc<ClientOpen>) {
         self.client.end_opening(open);
         self.fs.end_open(open, Word::Dropped).await;
+        self.fs.leave_streams(open).await;
         open.give_up_claim();
     }
 

@@ -1,12 +1,31 @@
-//! Alternate streams, which Samba keeps in extended attributes. A write to one is a save, so it reaches a file or fails.
+//! Alternate streams, which Samba keeps in extended attributes. A write to one reaches a file or fails. It is a save, unless it is a part of [a rewrite](super::rewrites).
 
-use hawser_model::AttrChange;
+use hawser_model::{AttrChange, Attrs};
 use hawser_tree::{Ino, Item};
 
 use crate::locks::lost::Program;
 use crate::{FileSystem, Result};
 
 const PREFIX: &[u8] = b"user.DosStream.";
+
+/// The stream that the attribute `name` has, if any.
+pub(super) fn stream_in(name: &[u8]) -> Option<&[u8]> {
+    name.strip_prefix(PREFIX)?.split(|byte| *byte == b':').next()
+}
+
+/// Windows ignores the case of a stream's name.
+pub(super) fn folded(stream: &[u8]) -> String {
+    String::from_utf8_lossy(stream).to_uppercase()
+}
+
+/// Samba ends each stream's attribute with a zero.
+pub(super) fn is_empty(value: &[u8]) -> bool {
+    value.len() <= 1
+}
+
+pub(crate) fn has_streams(attrs: &Attrs) -> bool {
+    attrs.xattrs.keys().any(|name| name.starts_with(PREFIX))
+}
 
 pub(crate) fn is_of_stream(change: &AttrChange) -> bool {
     matches!(change, AttrChange::Xattr { name, .. } if name.starts_with(PREFIX))

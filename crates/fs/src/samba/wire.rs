@@ -23,10 +23,11 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::departures::Word;
 use super::news::News;
+use super::streams::folded;
 use crate::fuse::node_ids::ino;
 
 /// It is in the flags of a greeting. Raise it with any change to the messages.
-const PROTOCOL: u8 = 1;
+const PROTOCOL: u8 = 2;
 const HEAD_BYTES: usize = 32;
 /// Enough for a name of 255 UTF-16 units.
 const MAX_TEXT_BYTES: usize = 1024;
@@ -68,6 +69,10 @@ impl Wish {
     pub fn stream_name(&self) -> Option<&[u8]> {
         self.stream.split(|byte| *byte == b':').nth(1).filter(|name| !name.is_empty())
     }
+
+    pub fn is_for_stream(&self, name: &[u8]) -> bool {
+        self.stream_name().is_some_and(|own| folded(own) == folded(name))
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -79,6 +84,7 @@ pub(super) enum Request {
     /// That has worked, for this file and with this access. If it is refused, Samba closes it again.
     Opened { handle: u64, file: Ino, access: u32 },
     /// Samba is about to close the handle, because the client has, or unasked. If it `deletes`, the file goes with its last handle.
+    /// [`Answer::No`] says that its stream could not be saved.
     Ended { handle: u64, word: Word, deletes: bool },
     /// It has done so, or the open has failed.
     Gone(u64),
@@ -92,6 +98,8 @@ pub(super) enum Request {
     Seeks(Ino, Vec<u8>),
     /// What is the next change in a directory that the client has open? [`Answer::No`] if there is none.
     News,
+    /// The client flushes this handle on a stream, of which the mount hears nothing. It is answered as a close is.
+    Flushes(u64),
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -165,6 +173,7 @@ impl Request {
             (9, _) if is_bare => Self::Acts,
             (10, Some(dir)) if flags == 0 => Self::Seeks(dir, text),
             (11, _) if is_bare => Self::News,
+            (12, _) if is_bare => Self::Flushes(handle),
             _ => return Err(Fault::Broken("a request is not in the protocol")),
         };
         Ok((user, request))
@@ -220,11 +229,11 @@ mod tests {
     #[tokio::test]
     async fn what_is_not_in_the_protocol_is_an_error() {
         let too_long = message(8, 0, 9, &[b'a'; MAX_TEXT_BYTES + 1]);
-        let unknown = [message(0, 0, 9, b""), message(12, 0, 9, b""), message(2, 8, 9, b"")];
+        let unknown = [message(0, 0, 9, b""), message(13, 0, 9, b""), message(2, 8, 9, b"")];
         for bytes in [too_long, message(3, 0, 0, b""), message(4, 0, 9, b"text")].iter().chain(&unknown) {
             assert!(matches!(read(bytes).await, Err(Fault::Broken(_))), "{:?}", &bytes[..4]);
         }
-        assert!(matches!(read(&message(1, 2, 0, b"")).await, Err(Fault::OtherProtocol(2))));
+        assert!(matches!(read(&message(1, 1, 0, b"")).await, Err(Fault::OtherProtocol(1))));
         let whole = message(8, 0, 9, b"name");
         for cut in 0..whole.len() {
             assert!(matches!(read(&whole[..cut]).await, Err(Fault::Gone(_))));

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use hawser_content::{Saved, Store};
 use hawser_file_state::Event;
-use hawser_model::{Body, Content, Name};
+use hawser_model::{Body, Content};
 use hawser_replica::{Command, Refusal};
-use hawser_tree::{Call, CallError, Companion, Ino, Item, NO_NODE, Plan, Save};
+use hawser_tree::{At, Call, CallError, Companion, Ino, Item, NO_NODE, Plan, Save};
 use tokio::time::sleep;
 
 use super::{journal, wal};
@@ -46,18 +46,31 @@ enum LeftBy {
 }
 
 impl FileSystem {
-    /// Call it before removing the name `companion`. SQLite does that once the database is whole without it,
-    /// and other sites must hear of the two in that order.
-    pub(crate) async fn complete_database(&self, dir: Ino, companion: &Name) -> Result<()> {
-        let Some((Companion::Journal | Companion::Wal, name)) = Companion::of(companion) else {
-            return Ok(());
-        };
-        let database = self.0.site.view().lookup(dir, &name).ok();
-        let database = database.filter(|database| self.0.site.is_locked_here(database.ino));
-        let Some(database) = database.and_then(|database| self.0.files.get(database.ino)) else {
-            return Ok(());
-        };
-        self.tell(&database, &database.turn.lock().await, Event::FinishAll).await
+    /// Runs the `removal` of whatever is `at` a name. SQLite removes a log or journal once the database is whole without it.
+    ///
+    /// Other sites must then get the database first, if they have that log. But a journal that has been written here has
+    /// never left, and until it has gone its transaction may be rolled back.
+    pub(crate) async fn completing_database(
+        &self,
+        at: &At,
+        removal: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let locked = Companion::of_log(&at.name).and_then(|(kind, name)| {
+            let database = self.item_at(&At { dir: at.dir, name })?.ino;
+            Some((kind, self.0.files.get(database).filter(|_| self.0.site.is_locked_here(database))?))
+        });
+        let Some((kind, database)) = locked else { return removal.await };
+        let is_held = |log: Item| self.0.site.view().tree().is_held_for_database(log.ino);
+        let finish = async || self.tell(&database, &database.turn.lock().await, Event::FinishAll).await;
+        if kind != Companion::Journal || !self.item_at(at).is_some_and(is_held) {
+            finish().await?;
+            return removal.await;
+        }
+        self.save_if_written(&database, &database.turn.lock().await).await?;
+        removal.await?;
+        // The transaction is committed, whatever becomes of this. If it fails, the hold ends with the handle.
+        let _ = finish().await;
+        Ok(())
     }
 
     /// Call it before a close gives up the locks on a database or its index. Whoever comes next must find all
@@ -153,7 +166,7 @@ impl FileSystem {
     }
 
     /// Stores what a log or journal in `dir` makes of a database, if that differs. `None` if it is to be left alone.
-    pub(super) async fn recovered(
+    async fn recovered(
         &self,
         kind: Companion,
         dir: Ino,
@@ -186,7 +199,10 @@ impl FileSystem {
         }
 
         let dir = premises.first().map_or(Ino::ROOT, |(at, _)| at.dir);
-        let Some(recovered) = self.recovered(kind, dir, old, pages).await? else { return Ok(()) };
+        let Some(recovered) = self.recovered(kind, dir, old, pages).await? else {
+            // Its hold is about to end, and another site's version may then take the name.
+            return site.note_own_log(database.attrs.uid, log).await.then_some(()).ok_or(Errno::AGAIN);
+        };
         let mut calls = Vec::new();
         if let Some(saved) = &recovered {
             site.secure(saved).await.map_err(Cause::errno)?;

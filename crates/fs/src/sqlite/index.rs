@@ -22,7 +22,7 @@ use crate::{Edit, Errno, FileSystem, LockRequest, Result};
 
 /// SQLite locks this byte before it touches an index, and until it closes it. A file that merely has
 /// such a name is saved like any other.
-const IN_USE_BYTE: u64 = 128;
+pub(super) const IN_USE_BYTE: u64 = 128;
 /// Its transactions lock the bytes from here up to that one. This is for the one that writes.
 pub(super) const WRITE_LOCK_BYTE: u64 = 120;
 
@@ -52,6 +52,10 @@ pub(crate) struct Index {
 }
 
 impl Index {
+    pub(super) fn is_used_by(&self, owner: u64) -> bool {
+        self.users.contains(&owner)
+    }
+
     pub fn size(&self) -> u64 {
         self.bytes.len() as u64
     }
@@ -116,12 +120,18 @@ impl FileSystem {
     /// SQLite only tries now and then, for ten seconds, so a node whose programs come back at once would keep the
     /// index to itself. Each takes its lock on the database first, and those locks are the queue.
     pub(crate) async fn gives_way(&self, index: &OpenFile, database: Ino, is_free: bool) -> bool {
-        let (site, is_in_use) = (&self.0.site, index.state.lock().await.index.is_some());
-        let is_behind = site.view().first_to_lock(database).is_some_and(|first| first != site.node());
+        let is_in_use = index.state.lock().await.index.is_some();
+        let is_behind = self.is_behind(database);
         let Some(database) = self.0.files.get(database) else { return false };
         let mut since = database.giving_way.lock();
         *since = (is_free && is_behind && !is_in_use).then(|| since.unwrap_or_else(Instant::now));
         since.is_some_and(|since| since.elapsed() < GIVE_WAY_FOR)
+    }
+
+    /// Whether another node is first in the queue for the index of `database`.
+    pub(crate) fn is_behind(&self, database: Ino) -> bool {
+        let site = &self.0.site;
+        site.view().first_to_lock(database).is_some_and(|first| first != site.node())
     }
 
     /// Call it once `request` has been granted. Unless a program here has kept the index in use all along,

@@ -15,6 +15,7 @@ mod journal;
 mod outdated;
 mod pages;
 mod removal;
+mod slots;
 mod unsynced;
 mod wal;
 
@@ -32,6 +33,7 @@ pub(crate) use self::backoff::Backoff;
 pub(crate) use self::closing::clear_up_after_dead_nodes;
 pub(crate) use self::index::{Index, IndexMemory};
 pub(crate) use self::removal::LastCommits;
+pub(crate) use self::slots::{Slots, Taken};
 use crate::error::Cause;
 use crate::locks::lost::lock_is_lost;
 use crate::open::file::{OpenFile, State};

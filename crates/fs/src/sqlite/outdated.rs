@@ -17,6 +17,8 @@ use crate::samba::is_among;
 use crate::{Caller, Errno, FileSystem, LockRequest, Result};
 
 const PENDING_BYTE: u64 = 0x4000_0000;
+/// Of an index.
+const CHECKPOINT_BYTE: u64 = 121;
 
 /// Whether SQLite begins with this lock. It takes the pending byte first, unless it keeps the database to itself.
 pub(super) fn begins_use(request: &LockRequest) -> bool {
@@ -66,7 +68,12 @@ impl FileSystem {
 
     /// Whether `request` would let an outdated connection at a log that another of its process is using. Their locks
     /// have one owner, so it would take itself for the first, and wipe the index.
+    ///
+    /// Or let it make a checkpoint. That goes by the index alone, which is the other version's, and would call the database malformed.
     pub(crate) async fn would_intrude(&self, handle: &Handle, request: &LockRequest) -> bool {
+        if request.family == Family::Posix && request.range == (CHECKPOINT_BYTE..=CHECKPOINT_BYTE) {
+            return self.outdated_database_of(handle).is_some();
+        }
         let is_first = || !self.0.site.is_locking(handle.file.ino, request.family, request.owner);
         if begins_use(request)
             && is_first()

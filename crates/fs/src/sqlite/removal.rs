@@ -1,53 +1,58 @@
 //! A database that is deleted or replaced while it is in use.
 //!
-//! **Its last version has all its commits.** The history never gets a write-ahead log, so what that holds is copied
-//! into a version before either file loses its name. If the log goes first, and its programs end without copying it in, that version stays.
+//! **The history gets all its commits.** What its write-ahead log holds is copied into a version before either file loses its name.
+//! If the log goes first, and its programs end without copying it in, that version stays.
+//! Where there is no room for one, the history gets the database and the log as they are.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use hawser_model::Content;
+use hawser_model::{Content, Level};
 use hawser_replica::Command;
-use hawser_site::{Site, SitePin};
-use hawser_tree::{At, Call, Companion, Ino, Item, Plan, Save};
+use hawser_site::{Holder, Site, SitePin};
+use hawser_tree::{At, Call, Companion, Ino, Item, LastSaves, Plan, Save};
 
 use crate::file_system::now;
-use crate::open::file::OpenFile;
-use crate::open::file::Turn;
+use crate::open::file::{OpenFile, Turn};
 use crate::open::handles::Handle;
-use crate::{Caller, FileSystem, ToSave};
+use crate::{Caller, Errno, FileSystem, Result, ToSave};
 
 /// How long a removal waits for the log of a program that has just died to be copied in.
 const CLEARING_UP_LIMIT: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
+/// A node that keeps its locks for longer than this is alive, and only this one cannot reach it.
+const SILENCE_LIMIT: Duration = Duration::from_secs(60);
+const ASK_EVERY: Duration = Duration::from_millis(250);
+
 /// A database as its programs see it, and with the commits of its log.
 pub(crate) struct LastCommits {
     without: Item,
     with: Content,
+    /// They tell whether somebody has set the database back since, with the very bytes that it had.
+    saves: LastSaves,
     _pin: SitePin,
 }
 
 impl LastCommits {
     pub(super) fn new(site: &Site, without: Item, with: Content) -> Self {
-        Self { without, with, _pin: site.pin(with) }
+        Self { saves: site.view().tree().last_saves(without.ino), without, with, _pin: site.pin(with) }
     }
 }
 
 impl FileSystem {
     /// Call it before whatever is `at` a name is removed. True if that is a database or its log, and SQLite has not done with the log.
-    pub(crate) async fn keep_commits(&self, caller: Caller, at: &At) -> bool {
+    pub(crate) async fn keep_commits(&self, caller: Caller, at: &At) -> Result<bool> {
         let site = &self.0.site;
         let Some((database, wal)) = self.database_and_log(caller, at) else {
             self.keep_commits_without_log(at).await;
-            return false;
+            return Ok(false);
         };
         if site.is_locked_here(database) {
             self.share_commits_now(wal).await;
             site.fresh().await;
-        } else if let Some(ask) = self.0.ask_neighbours.get() {
-            ask(ToSave::File(wal)).await;
-            site.fresh().await;
+        } else {
+            self.ask_for_commits(database, wal).await?;
         }
         let is_left_behind = || {
             let rows = site.view();
@@ -58,7 +63,25 @@ impl FileSystem {
         while is_left_behind() && began.elapsed() < CLEARING_UP_LIMIT {
             tokio::time::sleep(LOOK_EVERY).await;
         }
-        true
+        Ok(true)
+    }
+
+    /// Has the node that uses a database copy in its log. If that is silent, this waits until it has lost its locks.
+    async fn ask_for_commits(&self, database: Ino, wal: Ino) -> Result<()> {
+        let Some(ask) = self.0.ask_neighbours.get() else { return Ok(()) };
+        let (site, began) = (&self.0.site, Instant::now());
+        loop {
+            let have_answered = ask(ToSave::File(wal)).await;
+            let rows = site.fresh().await;
+            let is_silent = |it: &Holder| it.node != site.node() && !have_answered.contains(&it.node);
+            if !rows.tree().is_held_for_database(wal) || !rows.lock_holders(database).iter().any(is_silent) {
+                return Ok(());
+            } else if began.elapsed() > SILENCE_LIMIT {
+                return Err(Errno::BUSY);
+            }
+            drop(rows);
+            tokio::time::sleep(ASK_EVERY).await;
+        }
     }
 
     async fn keep_commits_without_log(&self, at: &At) {
@@ -70,8 +93,8 @@ impl FileSystem {
 
     /// Call it before a hold on `file` ends, which would make its bytes without those commits the last version.
     pub(crate) async fn keep_commits_of_removed_log(&self, file: &OpenFile, turn: &Turn<'_>) {
-        let last = file.last_commits.lock().as_ref().map(|it| (it.without.clone(), it.with));
-        let Some((without, with)) = last else { return };
+        let last = file.last_commits.lock().as_ref().map(|it| (it.without.clone(), it.with, it.saves));
+        let Some((without, with, saves)) = last else { return };
         if file.state.lock().await.unsaved.is_some() {
             return;
         }
@@ -80,8 +103,7 @@ impl FileSystem {
             let rows = site.view();
             let (view, item) = (rows.tree(), rows.stat(without.ino).ok()?);
             let has_log = view.companion_of(&view.shown_place(&item)?, Companion::Wal).is_some();
-            let is_same =
-                (&item.body, item.mtime, item.ctime) == (&without.body, without.mtime, without.ctime);
+            let is_same = item.body == without.body && view.last_saves(item.ino) == saves;
             Some((view.locate(item.ino)?, item)).filter(|_| is_same && !has_log)
         };
         let Some((at, item)) = unchanged() else { return };
@@ -126,9 +148,27 @@ impl FileSystem {
     pub(crate) async fn share_commits_now(&self, wal: Ino) {
         if let Some(wal) = self.0.files.get(wal)
             && let Some(database) = self.database_using(&wal).await
-            && let Err(error) = self.try_to_share_commits(&database, &wal, true).await
+            && self.try_to_share_commits(&database, &wal, true).await.is_err()
+            && let Err(error) = self.share_with_log(&database, &wal).await
         {
             tracing::warn!(ino = database.ino.0, "the history lacks a database's latest commits: {error}");
         }
+    }
+
+    /// Lets other sites and the history have both files, which takes no room.
+    async fn share_with_log(&self, database: &OpenFile, wal: &OpenFile) -> Result<()> {
+        let site = &self.0.site;
+        if site.view().tree().level() < Level::LOGS_NAME_VERSIONS {
+            return Err(Errno::NOSPC);
+        }
+        let (turn, wal_turn) = (database.turn.lock().await, wal.turn.lock().await);
+        let (old, state) = (database.state.lock().await.base(), wal.state.lock().await);
+        let (log, pages) = (state.item.clone(), state.base());
+        drop(state);
+        if !site.note_own_log(log.attrs.uid, &log).await {
+            return Err(Errno::AGAIN);
+        }
+        self.show_instead(wal, &wal_turn, Some(pages), false).await?;
+        self.show_instead(database, &turn, Some(old), false).await
     }
 }

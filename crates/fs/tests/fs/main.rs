@@ -1,6 +1,7 @@
 //! The file system on real sites of one and three nodes, without mounting it.
 
 mod attributes;
+mod databases;
 mod files;
 mod finishing;
 mod listing;

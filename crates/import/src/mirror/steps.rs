@@ -339,9 +339,7 @@ impl Pass {
         let view = rows.tree();
         let has_log = |place: &Place| {
             let logs = [Companion::Wal, Companion::Journal].map(|kind| view.companion_of(place, kind));
-            logs.iter()
-                .flatten()
-                .any(|log| self.stage.is_real(log) && crate::packer::may_be_log(&self.stage.site, log))
+            logs.iter().flatten().any(|log| self.stage.is_real(log) && self.stage.site.may_be_log(log))
         };
         has_log(place)
             || view.database_of(place).is_some_and(|(_, it)| view.is_locked(it.ino) || has_log(&it.place))

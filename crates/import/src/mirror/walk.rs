@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use hawser_model::{Body, Content, ContentId, Name, NameRules, ObjectId, Place, Time};
-use hawser_tree::Companion;
+use hawser_tree::{Companion, LOG_MAGIC};
 
 use super::memory::{SourceInode, TOP, Thing};
 use super::steps::Effect;
@@ -20,7 +20,7 @@ use super::tally::Trust;
 use super::{Mode, Pass};
 use crate::directory::{self, Bounds, Steady};
 use crate::handle::Handle;
-use crate::packer::{self, Found, LOG_MAGIC, MAX_PATH_BYTES};
+use crate::packer::{self, Found, MAX_PATH_BYTES};
 use crate::report::{Extent, Finding, HARD_LINK};
 use crate::{Error, Loan, attributes};
 

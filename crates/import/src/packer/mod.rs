@@ -21,7 +21,6 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
 use self::finish::Described;
-pub(crate) use self::waiting::{LOG_MAGIC, may_be_log};
 use crate::memory::{Directories, Originals};
 use crate::mending::needs_mending;
 use crate::report::{Extent, Finding, HARD_LINK};

@@ -7,7 +7,6 @@
 //! - SQLite writes any log into the database beside it. So neither comes beside the other, unless that is the source's own.
 
 use hawser_model::{AttrChange, Attrs, Body, Kind, Name, Place};
-use hawser_site::Site;
 use hawser_tree::{Call, Companion, Ino, Item, Listed, placeholder};
 use tokio::runtime::Handle;
 
@@ -18,9 +17,6 @@ use crate::report::{Extent, Finding};
 
 /// They are held in memory.
 const MAX_WAITING: usize = 1_000_000;
-
-/// How a write-ahead log begins, in either byte order, and a journal that has yet to be rolled back.
-pub(crate) const LOG_MAGIC: [[u8; 4]; 3] = [*b"\x37\x7f\x06\x82", *b"\x37\x7f\x06\x83", *b"\xd9\xd5\x05\xf9"];
 
 const EXPOSED: &str = "it is in a more open directory than it was";
 const STALE_LOG: &str = "it is named like the log of a database, and the tree has another version of that";
@@ -108,7 +104,7 @@ impl Packer {
             return Some(STALE_LOG);
         }
         let logs = [Companion::Wal, Companion::Journal].map(|kind| view.companion_of(&place, kind));
-        logs.iter().flatten().any(|log| is_strange(log) && may_be_log(&self.site, log)).then_some(STRANGE_LOG)
+        logs.iter().flatten().any(|log| is_strange(log) && self.site.may_be_log(log)).then_some(STRANGE_LOG)
     }
 
     /// If the tree's directory turns out to be more open than the archive has `described` it, what the archive has had beneath
@@ -158,11 +154,4 @@ impl Packer {
         };
         self.report(path, Finding::Short(Extent::Part, format!("{EXPOSED}, {outcome}")))
     }
-}
-
-pub(crate) fn may_be_log(site: &Site, file: &Item) -> bool {
-    let mut start = [0; 4];
-    file.body.bytes_apart().is_some_and(|content| {
-        site.content().read_at(content, 0, &mut start).is_err() || LOG_MAGIC.contains(&start)
-    })
 }

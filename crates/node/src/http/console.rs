@@ -1,4 +1,7 @@
 //! Getting the console's port. Any local user can take a high port first, which must not keep the node from serving.
+//!
+//! A page that a browser loads from such a user can stay there, and read whatever is later opened at the same origin. So on a high port
+//! **each key has an origin of its own:** a new name under `localhost`, which browsers take to be this machine.
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -12,6 +15,8 @@ use crate::Error;
 use crate::serve::Starting;
 
 const RETRY: Duration = Duration::from_secs(1);
+
+const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
 
 /// The console of one node, whether or not it has its port yet.
 #[derive(Debug)]
@@ -48,7 +53,7 @@ impl Console {
 
     /// Runs until it is dropped.
     pub(crate) async fn serve(&self, node: Starting) {
-        let (listener, mut address, _twin) = loop {
+        let (listener, address, _twin) = loop {
             let (bound, wanted) = (self.bound.lock().take(), self.wanted.clone());
             let bound = tokio::task::spawn_blocking(move || bound.map_or_else(|| Bound::new(&wanted), Ok));
             let bound = bound.await.unwrap_or_else(|error| Err(error.into()));
@@ -62,11 +67,8 @@ impl Console {
             }
             tokio::time::sleep(RETRY).await;
         };
-        if address.ip().is_unspecified() {
-            address.set_ip(Ipv4Addr::LOCALHOST.into());
-        }
         let (credential, key) = Credential::random();
-        *self.address.lock() = Ok(format!("http://{address}/#key={key}"));
+        *self.address.lock() = Ok(format!("http://{}/#key={key}", new_origin(address)));
         super::serve(listener, credential, node).await;
     }
 
@@ -78,6 +80,19 @@ impl Console {
         if std::mem::replace(&mut *self.address.lock(), Err(why.clone())) != Err(why.clone()) {
             tracing::warn!("{why}");
         }
+    }
+}
+
+/// The host and port at which a browser is to open a console that has just begun to listen at `address`.
+fn new_origin(mut address: SocketAddr) -> String {
+    if address.ip().is_unspecified() {
+        address.set_ip(Ipv4Addr::LOCALHOST.into());
+    }
+    let is_localhost = address.ip() == Ipv4Addr::LOCALHOST || address.ip() == Ipv6Addr::LOCALHOST;
+    if is_localhost && address.port() >= FIRST_UNPRIVILEGED_PORT {
+        format!("hawser-{:016x}.localhost:{}", rand::random::<u64>(), address.port())
+    } else {
+        address.to_string()
     }
 }
 

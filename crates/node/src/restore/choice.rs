@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use hawser_model::{Attrs, Body, Kind, Lamport, Name, ObjectId, Seen, SiteId, Time};
 use hawser_replica::Frontier;
-use hawser_tree::{Branch, Companion, Imported, Item, Listed, Remains, View, attributed_name};
+use hawser_tree::{Branch, Companion, Imported, Item, Listed, LogNote, Remains, View, attributed_name};
 
 use super::DENIED;
 use crate::access::Caller;
@@ -224,11 +224,29 @@ fn concerns(caller: &Caller, Remains { branch: Branch { attrs, .. }, by, .. }: &
         || [0o4, 0o2].into_iter().any(|right| has(caller, right) && !has(&Caller::ANYBODY, right))
 }
 
+fn note_on(log: &Remains) -> Option<LogNote> {
+    LogNote::on(&log.branch.head.body, &log.branch.attrs)
+}
+
+/// The deleted log that a deleted `database` is not whole without, if it has one and the caller may have that.
+pub(super) fn own_log(caller: &Caller, view: &View, database: &Remains) -> Option<Remains> {
+    let Branch { place, head, .. } = &database.branch;
+    let places = [Companion::Wal, Companion::Journal].into_iter().filter_map(|it| it.place_beside(place));
+    let logs = places.flat_map(|it| Vec::from_iter(view.restorable(it.parent, Some(&it.name))));
+    let is_own = |log: &Remains| note_on(log).is_some_and(|note| note.was_written_for(&head.body));
+    logs.filter(|log| is_own(log) && may_have(caller, view, log)).max_by_key(Remains::order)
+}
+
 /// Whether a deleted `log` and the last version of `database` were a pair. SQLite would write any other log over later commits.
 ///
-/// They must have been in the tree together. If the database was saved after the log, that save must not have been SQLite's,
+/// Its note may say. Failing that, they must have been in the tree together. If the database was saved after the log, that save must not have been SQLite's,
 /// which claims the name, and the log must have gone with the database, and not because of that save.
 fn is_log_of(log: &Remains, database: &Branch) -> bool {
+    match note_on(log).filter(LogNote::is_exact) {
+        Some(note) if note.was_written_for(&database.head.body) => return true,
+        Some(note) if !note.names(&database.head.body) => return false,
+        _ => {}
+    }
     let (saved, logged) = (&database.head, log.branch.head.lamport);
     let went_together = database.removal().is_some_and(|gone| {
         let (stood, apart) =

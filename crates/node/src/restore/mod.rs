@@ -179,7 +179,14 @@ impl Restorer<'_> {
         if self.read(|view| view.lookup(parent.dir.ino, &file.name).is_ok()) {
             return Err(format!("its place, {}, is in use", spell(&parent.path_of(&file.name))));
         }
-        self.make(&parent, vec![(file, &had)]).await?.pop().map_or(Ok(()), |(_, excuse)| Err(excuse))
+        let database = holder(&spot.deleted).filter(|it| it.branch.head.body == file.body);
+        let log = database.and_then(|it| self.read(|view| choice::own_log(self.caller, view, it)));
+        let log = log.filter(|it| self.read(|view| view.lookup(parent.dir.ino, it.name()).is_err()));
+        let log = log.as_ref().map(|it| (self.read(|view| goods(view, it)), &it.branch.attrs));
+        self.make(&parent, [(file, &had)].into_iter().chain(log).collect())
+            .await?
+            .pop()
+            .map_or(Ok(()), |(_, excuse)| Err(excuse))
     }
 
     async fn restore_directory(
@@ -195,7 +202,7 @@ impl Restorer<'_> {
                 let seconds =
                     Time::from(SystemTime::now()).parts().0.saturating_sub_unsigned(since.as_secs());
                 // What came before this clock was put forward is dated that much too early.
-                let heard = self.node.clock.lock().earliest_within(since);
+                let heard = self.node.earliest_date_within(since).await;
                 Line::Moment {
                     seconds,
                     news: block_in_place(|| self.node.site.view().log().deletes_since(heard)),

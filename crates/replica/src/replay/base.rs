@@ -52,7 +52,7 @@ impl Base {
 impl Marks {
     /// Notes what an operation in the queue did.
     pub fn note(&mut self, op: &Op, arrival: &Arrival, step: &Step) {
-        self.dropped |= matches!(op.action, Action::Dropped | Action::Missing);
+        self.dropped |= matches!(op.action, Action::Dropped | Action::Missing | Action::Lapsed);
         // These neither make nor name a branch's head, and come out the same whatever is saved on it.
         let is_aside = matches!(
             (&op.action, step.outcome),
@@ -98,7 +98,7 @@ impl Marks {
     /// from the other side of a conflict, and the primary's word that it holds this side's.
     pub fn commutes_with(&self, op: &Op, step: &Step) -> bool {
         match op.action {
-            Action::Write { .. } | Action::Claim { .. } => {
+            Action::Write { .. } | Action::Claim { .. } | Action::InLayer(_) => {
                 step.outcome == Outcome::Applied
                     && self.edited.iter().all(|(branch, ..)| *branch != step.branch)
             }

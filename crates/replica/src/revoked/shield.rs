@@ -19,8 +19,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::{
-    Action, AttrChange, Attrs, Entry, Lamport, Level, MAX_OPS_PER_ENTRY, ObjectId, Op, Passage, Seen,
-    VersionId, codec,
+    Action, AttrChange, Attrs, Barriers, Entry, Lamport, Level, MAX_OPS_PER_ENTRY, ObjectId, Op, Passage,
+    Seen, VersionId, codec,
 };
 use hawser_tree::{Branch, Journal, Tree};
 
@@ -160,10 +160,12 @@ impl Ward {
         }
         if now.place != was.place {
             let [left, entered] = [now, was].map(|it| forecast.barriers(it.place.parent));
-            if left.is_subset(&entered) && now.guarding.relied_on.is_subset(&entered)
+            let (renewals, relied_on): (Barriers, Barriers) =
+                now.guarding.relied_on.iter().partition(|it| it.is_renewal());
+            if left.is_subset(&entered) && relied_on.is_subset(&entered)
                 || now.place.parent == was.place.parent
             {
-                actions.push(go_to(was, Passage { left, entered }));
+                actions.push(go_to(was, Passage { left: &left | &renewals, entered }));
             }
         }
         let mut changes = now.attrs.changes_to(&attrs_to_restore(was, now));

@@ -225,7 +225,7 @@ fn adopt_some(
         next = Some(Key::of(id).successor().as_ref().to_vec());
     }
     adopter.show(tree);
-    here.into_iter().for_each(|version| _ = tree.land(version));
+    here.into_iter().for_each(|version| tree.land_unless_outdated(version));
 
     tree.note_adopted(adopted.iter().copied());
     for id in adopted {

@@ -212,7 +212,7 @@ impl Site {
             let lacking = account.ledger.lock().lacking(node.id, bytes, on_full_disk);
             let (1.., Reclaim::For(uid), true) = (lacking, reclaim, may_reclaim) else { return lacking == 0 };
             // If the last was too little, others have taken it.
-            sought_bytes = Store::cost_of_setting_aside(lacking).max(2 * sought_bytes);
+            sought_bytes = self.content().cost_of_setting_aside(lacking).max(2 * sought_bytes);
             let request = Request::Reclaim { uid, bytes: sought_bytes };
             may_reclaim = match node.id == self.node() {
                 true => self.reclaim_for(uid, sought_bytes).await,

@@ -11,6 +11,7 @@
 //!
 //! The pages of a mapping are read without a look at any lease. So a node that has such pages is waited for even if it
 //! is no tenant, for as long as it answers within `LEASE`, and it drops them when it loses touch with the majority.
+//! If it is silent only to the writer, whose path to it has failed, the other nodes wait for it in the writer's place.
 
 mod table;
 
@@ -74,6 +75,8 @@ enum Question {
     Tenant(Position),
     /// It is answered at once, unless the node's cache [outlasts leases](crate::Cache::outlasts_leases).
     Bystander(Position),
+    /// It is answered once that bystander has answered, or is silent to this node too. Earlier releases do not wait.
+    PassOn(NodeId, Position),
 }
 
 /// Those that were [asked ahead](Site::ask_tenants_ahead).
@@ -175,6 +178,24 @@ impl Site {
 
     async fn wait_for_bystander(&self, node: NodeId, position: Position) {
         let is_silent = self.0.leases.silent.lock().contains(&node);
+        if is_silent {
+            self.ask_by_others(node, position).await
+        } else {
+            self.ask_bystander(node, position).await
+        }
+    }
+
+    async fn ask_by_others(&self, node: NodeId, position: Position) {
+        let (silent, mut others) = (self.0.leases.silent.lock().clone(), self.nodes());
+        others.retain(|it| ![node, self.node()].contains(&it.member.id) && !silent.contains(&it.member.id));
+        let question = Bytes::from(codec::encode(&Question::PassOn(node, position)));
+        let addresses = Vec::from_iter(others.iter().map(address_of));
+        let answers = addresses.iter().map(|other| self.ask::<()>(other, Service::Lease, question.clone()));
+        let _ = timeout(LEASE, join_all(answers)).await;
+    }
+
+    async fn ask_bystander(&self, node: NodeId, position: Position) {
+        let is_silent = self.0.leases.silent.lock().contains(&node);
         if !is_silent && self.answers_in_time(node, position).await == Some(false) {
             self.note_silence(node);
         }
@@ -194,6 +215,8 @@ impl Site {
         let site = self.clone();
         self.spawn(async move {
             let position = || site.view().position();
+            // If it is dead, they learn that now, and not while a later call waits.
+            site.ask_by_others(node, position()).await;
             while site.answers_in_time(node, position()).await == Some(false) {
                 sleep(RENEWAL).await;
             }
@@ -242,7 +265,7 @@ impl Site {
         };
         tokio::select! {
             Some(()) = is_reached => {}
-            () = struck_off => {}
+            () = struck_off => self.wait_for_bystander(tenancy.node, position).await,
         }
     }
 
@@ -317,6 +340,7 @@ impl Site {
         let done = async {
             let is_concerned = || self.0.published.cache().is_some_and(|cache| cache.outlasts_leases());
             match codec::decode(&request).ok()? {
+                Question::PassOn(node, position) => self.ask_bystander(node, position).await,
                 Question::Bystander(_) if !is_concerned() => {}
                 Question::Tenant(position) | Question::Bystander(position) => self.reach(position).await,
             }
@@ -367,6 +391,26 @@ mod tests {
             pages.0.store(false, Relaxed);
             writer.settle().await;
             pages.0.load(Relaxed) && tenancy().is_none()
+        })
+        .await;
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_node_with_mapped_pages_is_waited_for_although_the_writer_cannot_reach_it() {
+        let group = Group::start(3).await;
+        let (writer, reader, pages) = (group.site(0), group.site(1), Arc::new(Pages::default()));
+        reader.attach(Arc::downgrade(&pages) as Weak<dyn Cache>);
+        let (unheard, site) = (writer.node(), reader.clone());
+        group.net(1).serve(Service::Lease, move |from, request| {
+            let site = site.clone();
+            async move { if from == unheard { std::future::pending().await } else { site.confirm(request).await } }
+        });
+        let tenancy = || tenants(&writer.view()).remove(&reader.node());
+        until("it is waited for", async || {
+            let is_given_up = tenancy().is_none() && writer.0.leases.silent.lock().contains(&reader.node());
+            pages.0.store(false, Relaxed);
+            writer.settle().await;
+            is_given_up && pages.0.load(Relaxed)
         })
         .await;
     }

@@ -32,6 +32,15 @@ pub fn flip_a_stored_byte(group: &Group, node: usize, offset: u64) {
     let mut byte = [0];
     pack.read_exact_at(&mut byte, offset).unwrap();
     pack.write_all_at(&[!byte[0]], offset).unwrap();
+    let beyond_parity = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/defects/beyond_parity.py");
+    assert!(
+        std::process::Command::new("python3")
+            .arg(beyond_parity)
+            .arg(group.dir(node))
+            .status()
+            .unwrap()
+            .success()
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

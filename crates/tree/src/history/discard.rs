@@ -57,14 +57,16 @@ impl Tree<'_> {
     }
 
     /// Saves an earlier version again on top of `head`, with the attributes that it had.
-    pub(crate) fn put_back(&mut self, object: &Object, head: Seen, earlier: OldVersion) -> [Op; 2] {
+    pub(crate) fn put_back(&mut self, object: &Object, head: Seen, earlier: OldVersion) -> Vec<Op> {
         let (version, view) = (self.header.next_version(), self.view());
         let directory = view.branch_of(head).map_or(earlier.parent, |branch| branch.place.parent);
         let attrs = view.attrs_for_reuse(&earlier.version, object.attrs_of(&earlier), directory);
+        let credit = view.credit(Seen { version, ..head }, earlier.version.writer());
         let Version { body, mtime, .. } = earlier.version;
-        [
+        let save = [
             Op { seen: head, action: Action::Write { version, body, mtime } },
             Op { seen: Seen { version, ..head }, action: Action::ReplaceAttrs(attrs) },
-        ]
+        ];
+        save.into_iter().chain(credit).collect()
     }
 }

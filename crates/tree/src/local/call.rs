@@ -3,7 +3,7 @@
 //! Calls act on what is shown, and have exactly their POSIX effect on it. Permissions are the
 //! caller's to check.
 
-use hawser_model::{Added, AttrChange, Attrs, Body, Content, Name, NodeId, Place, Seen, SiteId, Time};
+use hawser_model::{Added, AttrChange, Attrs, Body, Content, Name, NodeId, Op, Place, Seen, SiteId, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::{ConflictKind, Item};
@@ -109,7 +109,7 @@ pub enum Call {
     /// [Withholds](crate::View::is_withheld) the file's present version from all but root, and its owner if they can reach it. It is about to be
     /// opened up, and has been written over on a node that cannot save.
     Withhold(Ino),
-    /// Lets other sites have the bytes of an unfinished file, under a marked name. A log, or the copy that a silent node has left, goes under its own.
+    /// Lets other sites have the bytes of an unfinished file, under a marked name. A log, or what a silent node has left, goes under its own.
     Share(Ino),
     /// Keeps bytes that must not become a file's next version as a copy beside it.
     KeepCopy {
@@ -337,13 +337,16 @@ pub struct LastShown {
     pub changes: Vec<AttrChange>,
     /// Who may use it has changed since it was opened, so `attrs` say nothing of the saver's rights.
     pub has_other_access: bool,
+    /// The guards that it [lacked](crate::View::guards_at_open) when it was opened. Its writer relies on the barriers of that moment.
+    #[serde(with = "Added::<7145>")]
+    pub guards: Vec<Op>,
 }
 
 impl LastShown {
     /// For a file that has just been opened as `item`.
     pub fn of(item: &Item) -> Self {
         let (seen, place, attrs) = (item.seen, item.place.clone(), item.attrs.clone());
-        Self { seen, place, attrs, changes: Vec::new(), has_other_access: false }
+        Self { seen, place, attrs, changes: Vec::new(), has_other_access: false, guards: Vec::new() }
     }
 }
 

@@ -25,9 +25,11 @@ impl Edit<'_, '_> {
         let key = view.key(&thing.leader().place.name).into_owned();
         // A real name of this form may be the reason why a copy of another place has its second choice.
         if let Some(original) = view.original_of(dir, &key) {
-            self.pin_copies(dir, &original, |view, copy| view.copy_name(copy.leader(), 0) != copy.name);
+            self.pin_copies(dir, &original, |view, copy| {
+                view.copy_name(copy.leader(), 0) != copy.name && view.copy_followed_by(dir, copy).is_none()
+            });
         }
-        self.pin_copies(dir, &key, |_, _| true);
+        self.pin_copies(dir, &key, |_, copy| !copy.is_kept_away);
         self.slots_of(thing)
     }
 
@@ -64,13 +66,15 @@ impl Edit<'_, '_> {
     /// is a copy it is pinned. So is any copy that [awaits its rank](awaits_rank), which could have as late a claim.
     pub fn slots_to_save(&mut self, dir: &Directory, file: &Thing) -> Vec<SlotRef> {
         let key = self.tree.view().key(&file.leader().place.name).into_owned();
-        self.pin_copies(dir, &key, |_, copy| copy.ino() == file.ino() || copy.faces.iter().any(awaits_rank));
+        self.pin_copies(dir, &key, |_, copy| {
+            !copy.is_kept_away && (copy.ino() == file.ino() || copy.faces.iter().any(awaits_rank))
+        });
         self.slots_of(file)
     }
 
     fn pin_copies(&mut self, dir: &Directory, key: &[u8], is_meant: impl Fn(&View, &Thing) -> bool) {
-        for copy in self.tree.view().things(dir, key).into_iter().skip(1) {
-            if is_meant(&self.tree.view(), &copy) && self.still_shows(&copy) {
+        for copy in self.tree.view().things(dir, key) {
+            if !copy.holds_place && is_meant(&self.tree.view(), &copy) && self.still_shows(&copy) {
                 let slots = self.slots_of(&copy);
                 self.pin(&slots, &copy.name);
             }

@@ -169,16 +169,18 @@ impl View<'_> {
 
     /// Nothing is swapped under a lock, a file must not go back to how it was before the draft, and the version
     /// that has a draft's bytes now may be behind another draft, which is not among the `spare` ones.
+    /// Or it may be in a held entry: one of the forgotten future, or another site's that has gone on from there.
     fn may_drop(&self, draft: &Draft, spare: &[(DraftId, Draft)]) -> bool {
         let hidden = self.hidden_bodies();
         let is_hidden =
             |face: Face| hidden.get(&face.body).is_some_and(|other| spare.iter().all(|(id, _)| id != other));
         !self.has_open_files(draft)
+            && self.first_held(self.site(), Lamport(0)).is_none()
             && !draft.objects.iter().flat_map(|id| self.record(*id).faces(*id)).any(is_hidden)
-            && draft
-                .objects
-                .iter()
-                .all(|id| !self.is_under_lock(*id) && self.record(*id).incoming().next().is_none())
+            && draft.objects.iter().all(|id| {
+                let record = self.record(*id);
+                !self.is_under_lock(*id) && record.incoming().next().is_none() && !record.is_held_back()
+            })
     }
 }
 

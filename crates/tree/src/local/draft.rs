@@ -218,6 +218,7 @@ impl Edit<'_, '_> {
         if self.records.is_empty() {
             return;
         }
+        self.move_shares_along();
         self.remove_unneeded_shares();
         self.tree.touched.has_local_change = true;
         self.join_overtaking_drafts();

@@ -322,7 +322,8 @@ impl<'t, 'a> Edit<'t, 'a> {
                 face.saved_at == DRAFT && hold.is_some() && (&body, mtime) == (&face.body, face.mtime);
             let author =
                 Stamp { seconds: if is_repeat { face.author.seconds } else { self.by.seconds }, ..self.by };
-            *self.face(*slot) = Face { body, mtime, attrs, author, saved_at: DRAFT, apart: false, ..face };
+            *self.face(*slot) =
+                Face { body, mtime, attrs, author, saved_at: DRAFT, apart: false, layer: None, ..face };
             self.slot(*slot).hold = hold;
         }
         self.claim(dir, slots);
@@ -344,6 +345,7 @@ impl<'t, 'a> Edit<'t, 'a> {
             arrival,
             claim: Lamport(0),
             apart: false,
+            layer: None,
             saved_at: DRAFT,
             pinned_from,
             body,

@@ -2,6 +2,8 @@
 //!
 //! Each node's state machine (`hawser-file-state`) says whether its own programs have finished. A file is finished once all nodes have said so.
 
+use std::collections::BTreeSet;
+
 use hawser_model::{Level, NodeId, Place};
 
 use super::Journal;
@@ -55,35 +57,57 @@ impl Tree<'_> {
 
     fn end_holds(&mut self, node: NodeId, may_return: bool, journal: &mut dyn Journal) {
         self.forget_stopwatch(node);
-        for id in self.view().sealable_drafts() {
-            self.let_removals_stand(id);
-            self.recovering =
-                self.view().draft(id).filter(|draft| draft.is_in_doubt).map(|draft| draft.changed);
-            let Some(mut edit) = Edit::of_draft(self, id) else { continue };
-            let is_holder =
-                edit.slots().iter().any(|it| edit.slot(*it).hold.iter().any(|hold| hold.is_by(node)));
-            if !is_holder && edit.tree.recovering.is_some() {
-                continue;
+        let (drafts, held) = (self.view().sealable_drafts(), self.view().held_by(node));
+        let mut left = BTreeSet::from_iter(held.iter().copied());
+        drafts.iter().for_each(|id| self.let_removals_stand(*id));
+        drafts.into_iter().for_each(|id| self.end_holds_in(id, (node, may_return), &mut left, journal));
+        // Drafts join as they are edited, as in a unit, so a hold may have moved to one that has had its turn.
+        for ino in held {
+            let view = self.view();
+            let draft =
+                view.owner_of(ino).filter(|_| left.contains(&ino)).and_then(|it| view.record(it).draft());
+            if let Some(id) = draft.filter(|id| view.draft(*id).is_some_and(|it| !it.is_stuck)) {
+                self.end_holds_in(id, (node, may_return), &mut left, journal);
             }
-            for slot in edit.slots() {
-                // No other node can finish what this one had begun.
-                let holders = Vec::from_iter(edit.slot(slot).hold.iter().flat_map(|it| it.holders.clone()));
-                let half = edit
-                    .slot(slot)
-                    .hold
-                    .take_if(|it| it.rewriters.contains(&node) && it.writing.fate.is_half());
-                let Some(hold) = half.or_else(|| edit.end_hold(slot, |(holder, _)| holder == node)) else {
-                    continue;
-                };
-                edit.leave_unfinished(slot, Hold { holders, ..hold }, node, may_return);
-                edit.urgent = true;
-            }
-            // The node's going is no call, and leaves the draft its date.
-            edit.tree.backdated = edit.tree.view().draft(id).and_then(|draft| draft.dated);
-            edit.finish(journal);
-            self.backdated = None;
         }
         self.recovering = None;
+    }
+
+    /// Deals with one draft's files among those that are `left`, and strikes them off.
+    fn end_holds_in(
+        &mut self,
+        id: DraftId,
+        (node, may_return): (NodeId, bool),
+        left: &mut BTreeSet<Ino>,
+        journal: &mut dyn Journal,
+    ) {
+        self.recovering = self.view().draft(id).filter(|draft| draft.is_in_doubt).map(|draft| draft.changed);
+        let Some(mut edit) = Edit::of_draft(self, id) else { return };
+        let is_holder = edit.slots().iter().any(|it| edit.slot(*it).hold.iter().any(|hold| hold.is_by(node)));
+        if !is_holder && edit.tree.recovering.is_some() {
+            return;
+        }
+        let mut slots = edit.slots();
+        slots.retain(|slot| edit.slot(*slot).now.as_ref().is_none_or(|now| left.contains(&now.ino)));
+        for slot in slots {
+            edit.slot(slot).now.iter().for_each(|now| _ = left.remove(&now.ino));
+            if may_return && edit.suspend_close(slot, node) {
+                continue;
+            }
+            // No other node can finish what this one had begun.
+            let holders = Vec::from_iter(edit.slot(slot).hold.iter().flat_map(|it| it.holders.clone()));
+            let half =
+                edit.slot(slot).hold.take_if(|it| it.rewriters.contains(&node) && it.writing.fate.is_half());
+            let Some(hold) = half.or_else(|| edit.end_hold(slot, |(holder, _)| holder == node)) else {
+                continue;
+            };
+            edit.leave_unfinished(slot, Hold { holders, ..hold }, node, may_return);
+            edit.urgent = true;
+        }
+        // The node's going is no call, and leaves the draft its date.
+        edit.tree.backdated = edit.tree.view().draft(id).and_then(|draft| draft.dated);
+        edit.finish(journal);
+        self.backdated = None;
     }
 
     /// What has outlived one crash is not undone by the next. The draft itself does not change by that.

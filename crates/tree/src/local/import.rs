@@ -165,6 +165,7 @@ impl Loader<'_, '_> {
         // Landed before they exist, so each is indexed once and is never incoming. Such a record shows nothing.
         for Op { seen, .. } in &self.ops {
             let landed = Landed {
+                withdrawn_from: None,
                 version: seen.version,
                 ino: self.tree.header.next_ino(),
                 superseded: None,

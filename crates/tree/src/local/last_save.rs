@@ -64,7 +64,7 @@ impl View<'_> {
         }
     }
 
-    /// Lock files, and what SQLite keeps beside a database, are nobody's work.
+    /// Lock files, and what SQLite keeps beside a database, are nobody's work. But a log that names its version is a part of that.
     pub(super) fn unlogged_save(&self, file: &Item, remover: u32) -> Option<LastSave> {
         let record = self.decoded(file.seen.object);
         let mut slots = record.sketch.as_ref().filter(|it| it.draft.is_some())?.slots.iter();
@@ -75,6 +75,7 @@ impl View<'_> {
             face.arrival.by.seconds = face.arrival.by.seconds.max(face.author.seconds);
         }
         let is_companion = Companion::of(&face.place.name).is_some()
+            && !face.log_note().is_some_and(|note| note.is_exact())
             && (slot.hold.is_some() || self.database_of(&face.place).is_some());
         // What has been emptied, in order to be written again, comes back with the bytes that it had.
         let is_emptied = face.body == Body::File(Content::EMPTY)

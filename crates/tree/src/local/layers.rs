@@ -2,12 +2,14 @@
 //!
 //! **An entry that saves one part saves them all.** Each of those versions claims its name, and merges with no other entry's.
 //! So if two sites change a layer, every part forks, one site's parts keep all the names, and the other's are a whole copy.
+//! Each part also has a hash of them all, so two layers that are equal throughout merge.
 
-use hawser_model::{Name, Place};
+use hawser_model::{Level, Name, Place, codec};
 use hawser_rules::split_extension;
 
-use super::edit::Edit;
+use super::edit::{Edit, SlotRef};
 use crate::shown::face::DRAFT;
+use crate::view::{Directory, Thing};
 
 /// The shapes come first. Then their index, their rows, their projection and encoding, and indexes that would mislead beside other shapes.
 const PARTS: [&[u8]; 8] = [b".shp", b".shx", b".dbf", b".prj", b".cpg", b".qix", b".sbn", b".sbx"];
@@ -39,13 +41,34 @@ impl Edit<'_, '_> {
         let mut layers = Vec::from_iter(saved.filter(|parts| self.tree.view().file_at(&parts[0]).is_some()));
         layers.sort_by_key(|parts| (parts[0].parent, parts[0].name.clone()));
         layers.dedup();
-        layers.iter().flatten().for_each(|part| self.save_with_layer(part));
+        layers.iter().for_each(|parts| self.save_layer(parts));
         !layers.is_empty()
     }
 
-    fn save_with_layer(&mut self, place: &Place) {
+    fn save_layer(&mut self, parts: &[Place]) {
+        let (mut slots, mut bodies) = (Vec::new(), Vec::new());
+        let mut may_merge = self.tree.view().level() >= Level::EQUAL_LAYERS;
+        for (index, place) in parts.iter().enumerate() {
+            let view = self.tree.view();
+            let Some((dir, part)) = view.directory_of(place.parent).zip(view.file_at(place)) else {
+                continue;
+            };
+            // A save must not make a conflict copy that is here vanish.
+            may_merge &= view.things(&dir, &view.key(&place.name)).len() == 1;
+            let saved = self.save_with_layer(&dir, &part);
+            may_merge &=
+                saved.len() == part.faces.len() && saved.iter().all(|it| self.slot(*it).hold.is_none());
+            bodies.push((index as u8, part.leader().body.clone()));
+            slots.extend(saved);
+        }
+        let hash =
+            *blake3::hash(&codec::encode(&bodies)).as_bytes().first_chunk().expect("a hash has 32 bytes");
+        slots.into_iter().for_each(|slot| self.face(slot).layer = may_merge.then(|| Box::new(hash)));
+    }
+
+    /// Returns the slots in which the draft now has a new version of it.
+    fn save_with_layer(&mut self, dir: &Directory, part: &Thing) -> Vec<SlotRef> {
         let view = self.tree.view();
-        let Some((dir, part)) = view.directory_of(place.parent).zip(view.file_at(place)) else { return };
         // One that is in the middle of a save of its own will save the layer again.
         let is_open = |id| self.records.iter().any(|(open, _)| *open == id);
         if part
@@ -53,18 +76,19 @@ impl Edit<'_, '_> {
             .iter()
             .any(|face| !is_open(face.seen.object) && view.decoded(face.seen.object).draft().is_some())
         {
-            return;
+            return Vec::new();
         }
-        let slots = if part.holds_place { self.slots_of(&part) } else { self.slots_to_save(&dir, &part) };
+        let mut slots = if part.holds_place { self.slots_of(part) } else { self.slots_to_save(dir, part) };
         let inode = self.inode(&slots);
         if inode.hold.is_none() && slots.iter().any(|slot| self.face(*slot).saved_at != DRAFT) {
-            self.put(&dir, &slots, &inode);
+            self.put(dir, &slots, &inode);
         }
-        for slot in slots {
-            let face = self.face(slot);
-            if face.saved_at == DRAFT {
-                (face.claim, face.apart) = (DRAFT, true);
-            }
+        // The save may have absorbed some of those that had merged.
+        slots.retain(|slot| self.slot(*slot).now.as_ref().is_some_and(|face| face.saved_at == DRAFT));
+        for slot in &slots {
+            let face = self.face(*slot);
+            (face.claim, face.apart) = (DRAFT, true);
         }
+        slots
     }
 }

@@ -18,7 +18,9 @@ mod import;
 mod last_save;
 pub(crate) mod layers;
 mod life;
+pub(crate) mod logs;
 mod namespace;
+mod originals;
 mod overtaken;
 mod own_side;
 mod plan;
@@ -44,6 +46,7 @@ mod unfinished;
 pub(crate) mod units;
 mod unread;
 mod unseen;
+mod writers;
 mod xattrs;
 
 use hawser_model::{Body, Op};
@@ -60,6 +63,7 @@ pub use stall::{LEAST_REFILL_MS, Stopwatch};
 pub use unread::Unread;
 pub(crate) use unread::lasting_key;
 pub(crate) use unseen::Unseen;
+pub use xattrs::check_growth;
 
 use crate::{Basis, Call, CallError, Ino, Item, NO_NODE, Save, Tree};
 use edit::{Edit, Source};
@@ -109,6 +113,7 @@ impl Tree<'_> {
             self.withhold(uid, *ino, journal);
         }
         self.close_missing_records(uid, call, journal);
+        self.keep_logs_in_place(uid, call, journal);
         self.seal_lingering_save(uid, call, journal);
         self.seal_before_ending(uid, call, journal);
         self.keep_removal_apart(uid, call, journal);
@@ -131,6 +136,7 @@ impl Tree<'_> {
         let (strays, displaced) =
             (edit.tree.view().strays_among(unplanned), std::mem::take(&mut edit.displaced));
         edit.finish(journal);
+        ino.into_iter().for_each(|ino| self.make_way_among_logs(uid, ino, journal));
         self.keep_strays((uid, call), strays, journal);
         replaces.zip(ino).into_iter().for_each(|(read, ino)| self.note_made_way(read, ino));
         let vacant = Vec::from_iter(ends.iter().filter_map(|it| it.if_vacant()));

@@ -4,7 +4,7 @@
 //! that version comes back beside the newer one, though the program had seen its bytes. So the site notes those, and does
 //! to the version that comes back what the program did to the draft.
 
-use hawser_model::{Action, Added, Body, Op, Origin, Passage, Place, Seen};
+use hawser_model::{Action, Added, Body, Op, Origin, Place, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
@@ -137,13 +137,7 @@ impl Tree<'_> {
             // unless one has been given other permissions.
             [] if !is_refilled && moved_to.as_ref().is_some_and(has_twin_at) => {
                 let to = moved_to.expect("just tested");
-                let passage = match place.parent == to.parent {
-                    true => Passage::default(),
-                    false => Passage {
-                        left: view.barriers_left(Some(old.seen), place.parent),
-                        entered: view.barriers(to.parent),
-                    },
-                };
+                let passage = view.passage_of(&view.barriers_left(Some(old.seen), place.parent), &place, &to);
                 let moved = Action::Move { from: place, to, pin: false, passage };
                 let guard = view.guard_for_move(old.seen, &moved);
                 let ops = [moved].into_iter().chain(guard).map(|action| Op { seen: old.seen, action });

@@ -124,7 +124,8 @@ impl Arrangement {
         };
         // Nor is it known which other private directories the mover could enter, so the move takes no work out of any.
         let entered = if from.parent == to.parent { Barriers::new() } else { view.barriers(to.parent) };
-        let passage = Passage { left: &view.barriers(from.parent) & &entered, entered };
+        let left = view.renewed(&view.barriers(from.parent) & &entered, from.parent);
+        let passage = Passage { left, entered: view.renewed(entered, to.parent) };
         let seen = Seen { object, version: theirs.head.id };
         let moved = Action::Move { from, to, pin: ours.pinned_from.is_some(), passage };
         let guard = view.guard_for_move(seen, &moved);

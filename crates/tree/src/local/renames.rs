@@ -14,7 +14,7 @@ use crate::shown::face::Face;
 use crate::{Arrival, Object, Tree, View};
 
 /// A slot of a draft that is being sealed, and the face that the entry gives it.
-type Sealed = (Slot, Option<Face>);
+pub(super) type Sealed = (Slot, Option<Face>);
 
 impl View<'_> {
     /// What follows a draft's other operations, to tie each file that it deletes to the rename that did so.

@@ -5,8 +5,8 @@
 //! back beside it, the site deletes the repeat, by an ordinary operation, which gives way to any concurrent change or choice.
 //!
 //! It goes by the signed word of the life that made the draft, and by what became of the very same file. It leaves
-//! a repeat that anybody has touched. One whose file has gone to another name is moved there, and never deleted: somebody
-//! who saw both names may have deleted that one for its sake. The two then show as one file, or as a listed conflict.
+//! a repeat that anybody has touched. One whose file has gone to another name is moved there. The two then show as one file,
+//! or as a listed conflict. If that file has been deleted, so is the repeat, unless its deleter [saw both](super::originals).
 
 use hawser_model::{Action, Added, Lamport, Moment, ObjectId, Op, Origin, Passage, Place, Seen};
 use hawser_rules::{Branch, Note, NoteKind, Object};
@@ -134,7 +134,12 @@ impl View<'_> {
             // It was a temporary file, or was deleted at once.
             (Some(own), None) => own.place == was.place && !hindsight.may_have_forgotten(original.0),
             (Some(own), Some(file)) => {
-                self.beside_original(repeat).is_some()
+                // Whoever has deleted the original for its sake has kept it.
+                let is_left_over = own.head.repeat_of.is_some()
+                    && own.place == was.place
+                    && file.branches.iter().all(|it| it.deletion().is_some());
+                is_left_over
+                    || self.beside_original(repeat).is_some()
                     || !file.has_forked() && has_own(&own, NoteKind::DeleteMetEdit)
             }
             (None, _) => self.untouched_move(repeat).is_some_and(|own| {
@@ -173,7 +178,7 @@ impl View<'_> {
         if original.removal().is_some() || from == to || !is_safe {
             return Vec::new();
         }
-        let passage = self.passage_of(&self.barriers(from.parent), &from, &to);
+        let passage = self.passage_of(&self.barriers_left(None, from.parent), &from, &to);
         let moved = Action::Move { from, to, pin: false, passage };
         let guard = self.guard_for_move(was.seen, &moved);
         [moved].into_iter().chain(guard).map(|action| Op { seen: was.seen, action }).collect()

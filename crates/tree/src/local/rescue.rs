@@ -43,8 +43,8 @@ impl View<'_> {
 
     /// The database that `file` is a part of, and its logs. Neither is of use without the other.
     pub fn whole_database(&self, file: &Item) -> Vec<Item> {
-        let database = self.database_of(&file.place).map_or_else(|| file.clone(), |(_, database)| database);
-        let logs = [Companion::Journal, Companion::Wal].map(|kind| self.companion_of(&database.place, kind));
+        let database = self.database_with(file);
+        let logs = Companion::LOGS.map(|kind| self.companion_beside(&database, kind));
         logs.into_iter().flatten().chain([database]).collect()
     }
 

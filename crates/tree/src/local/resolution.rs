@@ -3,9 +3,8 @@
 use hawser_model::{Body, Content, Name, Place, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::shown::companion::is_log_of;
 use crate::{
-    At, Call, CallError, Companion, Conflict, ConflictKind, Ino, Item, Plan, RenameMode, Save, View,
+    At, Call, CallError, Companion, Conflict, ConflictKind, Ino, Item, LogNote, Plan, RenameMode, Save, View,
     attributed_name,
 };
 
@@ -53,6 +52,9 @@ pub enum Unfit {
         "the version to keep is withheld, because its directory was opened up without it, and must be saved again first"
     )]
     Withheld,
+    /// See the message.
+    #[error("it is the log of another version of the database, and would damage this one")]
+    AnothersLog,
     /// It is no longer shown.
     #[error(transparent)]
     Gone(#[from] CallError),
@@ -106,7 +108,14 @@ impl View<'_> {
         let holder = self.lookup(contested.dir, &contested.name).ok();
 
         let sides = (item.clone(), holder.clone());
+        // A log that is not the database's own has no original: what counts is that the database stays.
+        let database = self.database_of(&Place { name: contested.name.clone(), ..item.place });
+        let is_anothers_log = database
+            .zip(LogNote::on(&item.body, &item.attrs))
+            .is_some_and(|((_, database), note)| note.is_exact() && !note.names(&database.body));
         let mut calls = match (how, conflict.copy_path.is_some(), conflict.kind) {
+            (Resolution::KeepOriginal, true, _) if is_anothers_log => vec![Call::Unlink(at, None)],
+            (Resolution::KeepCopy, true, _) if is_anothers_log => return Err(Unfit::AnothersLog),
             (Resolution::KeepOriginal, true, _) => {
                 let holder = holder.ok_or(Unfit::NoOriginal)?;
                 self.require_disposable(&item)?;
@@ -156,43 +165,51 @@ impl View<'_> {
             (Resolution::Dismiss, false, _) => vec![dismiss],
             _ => return Err(Unfit::Kind),
         };
-        if let (copy, Some(holder)) = &sides
-            && conflict.copy_path.is_some()
-        {
-            for kind in Companion::LOGS {
-                if let Some((premise, call)) = self.settle_log(kind, copy, holder, &calls[0]) {
-                    premises.push(premise);
-                    calls.push(call);
-                }
+        for kind in Companion::LOGS.into_iter().filter(|_| conflict.copy_path.is_some()) {
+            for (premise, call) in self.settle_logs(kind, &sides.0, sides.1.as_ref(), &calls[0]) {
+                premises.push(premise);
+                calls.push(call);
             }
         }
         // Left as a draft, it could get into a backup, and be done a second time after a restore.
         Ok(Plan { premises, calls, is_final: true, ..Plan::default() })
     }
 
-    /// If `choice` would leave a log that was copied in beside the other side of the conflict: that log, and what takes it away.
-    fn settle_log(
+    /// The logs of the sides that `choice` deletes or moves, each with the call that does the same to it.
+    fn settle_logs(
         &self,
         kind: Companion,
         copy: &Item,
-        holder: &Item,
+        holder: Option<&Item>,
         choice: &Call,
-    ) -> Option<((At, Item), Call)> {
-        let log = self.companion_of(&holder.place, kind)?;
-        let from = self.locate(log.ino)?;
-        let call = match (choice, is_log_of(&log, copy), is_log_of(&log, holder)) {
-            (Call::Unlink(..), true, false)
-            | (Call::Rename { mode: RenameMode::Replace, .. }, false, true) => {
-                Call::Unlink(from.clone(), None)
-            }
-            (Call::Rename { to, mode: mode @ RenameMode::NoReplace, .. }, true, false) => {
-                let name = kind.place_beside(&Place { name: to.name.clone(), ..holder.place })?.name;
-                let (from, to) = (from.clone(), At { dir: to.dir, name });
-                Call::Rename { from, to, mode: *mode, basis: None, remover: None, just_closed: false }
-            }
-            _ => return None,
+    ) -> Vec<((At, Item), Call)> {
+        let located = |log: Item| Some((self.locate(log.ino)?, log));
+        let names = |log: &Item, it: &Item| {
+            LogNote::on(&log.body, &log.attrs).is_some_and(|note| note.names(&it.body))
         };
-        Some(((from, log), call))
+        // Below level 5 a side's log may lie anywhere among those that want the name.
+        let noted_for = |own: &Item, other: Option<&Item>| {
+            let (dir, side) = (self.directory_of(own.place.parent)?, self.thing(own.ino).ok()?);
+            let logs =
+                self.things(&dir, &self.key(&kind.name_beside(side.original_name().unwrap_or(&side.name))?));
+            logs.iter()
+                .map(|it| self.item(it))
+                .find(|log| names(log, own) && !other.is_some_and(|it| names(log, it)))
+        };
+        let of_copy = self.companion_beside(copy, kind).or_else(|| noted_for(copy, holder)).and_then(located);
+        let unlink = |log: (At, Item)| (log.clone(), Call::Unlink(log.0, None));
+        let Call::Rename { to, mode, .. } = choice else { return Vec::from_iter(of_copy.map(unlink)) };
+
+        let of_replaced =
+            holder.filter(|_| *mode == RenameMode::Replace).and_then(|it| noted_for(it, Some(copy)));
+        let follow = |log: (At, Item)| {
+            let name = kind.name_beside(&to.name)?;
+            let (from, to) = (log.0.clone(), At { dir: to.dir, name });
+            let is_there = from == to;
+            let call = Call::Rename { from, to, mode: *mode, basis: None, remover: None, just_closed: false };
+            (!is_there).then_some((log, call))
+        };
+        of_replaced.and_then(located).map(unlink).into_iter().chain(of_copy.and_then(follow)).collect()
     }
 
     /// Whether a file is open here with content that other sites may not see yet.

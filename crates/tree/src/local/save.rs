@@ -361,9 +361,6 @@ impl Edit<'_, '_> {
         if before.xattr_copies().next().is_some() && attrs.xattr_copies().next().is_none() {
             self.close_records_of_values(&thing);
         }
-        if !thing.is_directory() && !attrs.same_access(&before) {
-            self.set_attrs_of_share(ino, changes)?;
-        }
         Ok(ino)
     }
 

@@ -4,8 +4,7 @@
 //! the operations, put through the rules, give the faces that the draft already had.
 
 use hawser_model::{
-    AccessChange, Action, AttrChange, Barriers, Lamport, Level, ObjectId, Op, Passage, Place, Privileges,
-    Seen,
+    AccessChange, Action, AttrChange, Lamport, Level, ObjectId, Op, Passage, Place, Privileges, Seen,
 };
 use hawser_rules::is_backup_of;
 
@@ -47,14 +46,6 @@ impl View<'_> {
             && (&before.pinned_from, &now.pinned_from) == (&None, &None)
             && self.level() >= Level::WHOLE_RENAMES
     }
-
-    /// For a move that has `left` those barriers.
-    pub(super) fn passage_of(&self, left: &Barriers, from: &Place, to: &Place) -> Passage {
-        match from.parent == to.parent {
-            true => Passage::default(),
-            false => Passage { left: left.clone(), entered: self.barriers(to.parent) },
-        }
-    }
 }
 
 impl Tree<'_> {
@@ -84,6 +75,8 @@ impl Tree<'_> {
                     continue;
                 };
                 if let Some(copy) = edit.tree.view().thing(face.ino).ok().filter(|it| !it.holds_place)
+                    && let dir = edit.directory_of(&copy)
+                    && edit.tree.view().copy_followed_by(&dir, &copy).is_none()
                     && let state = edit.slot(slot).clone()
                     && !edit.tree.view().is_named_for_good(&state, seconds)
                 {
@@ -127,7 +120,10 @@ impl Tree<'_> {
             Some(Op { seen: face.seen, action: Action::Confine(barriers.clone()) })
         };
         ops.extend(Vec::from_iter(changed.filter_map(confine)));
-        ops.extend(self.view().ties_of_renames(&Vec::from_iter(sealed.iter().flat_map(|(_, slots)| slots))));
+        let all = Vec::from_iter(sealed.iter().flat_map(|(_, slots)| slots));
+        ops.extend(self.view().ties_of_renames(&all));
+        ops.extend(self.view().credits(&all));
+        ops.extend(self.view().ties_of_repeats(&all));
         // What is still held goes on as a draft. That comes first, since the entry says which drafts have ended.
         let held = sealed.iter().filter(|(_, slots)| slots.iter().any(|(slot, _)| slot.hold.is_some()));
         let (objects, uid) = (Vec::from_iter(held.map(|(object, _)| *object)), draft.uid);
@@ -220,7 +216,7 @@ impl Tree<'_> {
             Before::New => {}
             Before::Shown(before) if before.seen == face.seen || held && before.body == face.body => {
                 (face.seen, face.author, face.saved_at) = (before.seen, before.author, before.saved_at);
-                face.apart = before.apart;
+                (face.apart, face.layer) = (before.apart, before.layer.clone());
                 face.claim = if face.place == before.place { before.claim } else { Lamport(0) };
             }
             _ if held => face.seen.version = self.header.next_version(),
@@ -279,6 +275,7 @@ impl Tree<'_> {
                     let guard = moved.as_ref().and_then(|moved| view.guard_for_move(before.seen, moved));
                     [moved, guard, pin].into_iter().flatten().for_each(|action| emit(before.seen, action));
                 }
+                view.lapse(before, &face, &slot.left).into_iter().for_each(|lapse| emit(before.seen, lapse));
                 let mut changes = Vec::new();
                 // Every fork of the file comes here, and equal attributes are told without decoding them.
                 if before.attrs != attrs {
@@ -333,6 +330,11 @@ impl Tree<'_> {
         }
         if face.claim == DRAFT && slot.shown_before().is_none_or(|before| before.seen != seen) {
             emit(seen, Action::Claim { apart: face.apart });
+        }
+        if let Some(layer) =
+            face.layer.as_deref().filter(|_| slot.shown_before().is_none_or(|it| it.seen != seen))
+        {
+            emit(seen, Action::InLayer(*layer));
         }
         if !changes.is_empty() {
             let regranted = slot

@@ -4,6 +4,8 @@
 //! an inode number of its own: the *stand-in*. The unfinished one is [set aside](super::unfinished), and stays held. Before anything else that
 //! the node does, it takes the stand-in's place again, wherever that has been moved, and with what has been done to its attributes.
 //! If somebody has saved, removed or locked the stand-in, it stays a copy until its program saves it.
+//!
+//! A version that has just been closed may be a save, and so keeps the name at this site. It may be a half too, and so stays held.
 
 use std::collections::BTreeSet;
 
@@ -11,7 +13,7 @@ use hawser_model::{Attrs, NodeId, Place, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::Journal;
-use super::edit::{Edit, Inode};
+use super::edit::{Edit, Inode, SlotRef};
 use super::sketch::Hold;
 use super::unfinished::{SetAside, unfinished_by};
 use crate::shown::face::Face;
@@ -41,6 +43,11 @@ impl Suspended {
     fn key(&self) -> Key {
         Key::new().bytes(SUSPENDED).number(self.node.0).number(self.file.ino.0)
     }
+
+    /// Otherwise there is nothing to undo.
+    fn is_set_aside(&self) -> bool {
+        !self.hold.awaits_release()
+    }
 }
 
 impl View<'_> {
@@ -55,7 +62,7 @@ impl View<'_> {
 
     /// Whether a silent node's program may be about to go on with the file `ino`.
     pub(super) fn is_suspended(&self, ino: Ino) -> bool {
-        self.suspended().any(|it| it.file.ino == ino)
+        self.suspended().any(|it| it.file.ino == ino && it.is_set_aside())
     }
 
     /// Whether the `copy` that was made for a silent node is as it was, and other sites have not been sent it.
@@ -78,7 +85,7 @@ impl View<'_> {
 impl Tree<'_> {
     /// Resumes the holds of a node that was [silent](Self::node_silent).
     pub fn node_back(&mut self, node: NodeId, journal: &mut dyn Journal) {
-        for mut suspended in self.forget_suspended(Some(node)) {
+        for mut suspended in self.forget_suspended(Some(node)).into_iter().filter(Suspended::is_set_aside) {
             let mut edit = Edit::new(self, suspended.file.author.uid);
             let (unused, used): (Vec<_>, Vec<_>) =
                 suspended.closes.drain(..).partition(|copy| edit.tree.view().is_unused(copy, node));
@@ -115,6 +122,16 @@ impl Tree<'_> {
 }
 
 impl Edit<'_, '_> {
+    /// Leaves the file in `slot` as it is, if `node` has just closed it. Returns whether it has.
+    pub fn suspend_close(&mut self, slot: SlotRef, node: NodeId) -> bool {
+        let hold = self.slot(slot).hold.clone().filter(|it| it.is_by(node) && it.awaits_release());
+        let Some((hold, file)) = hold.zip(self.slot(slot).now.clone()) else { return false };
+        let (copy, is_new, stand_in, closes) = Default::default();
+        let suspended = Suspended { node, hold, file, copy, is_new, stand_in, closes };
+        self.tree.txn.put(Table::Meta, suspended.key(), &suspended);
+        true
+    }
+
     /// Notes how to undo what has just been set aside for `node`, and keeps the copies from other sites.
     pub fn suspend(
         &mut self,

@@ -234,6 +234,11 @@ impl Hold {
         self.saved && !self.writing.is_unasked
     }
 
+    /// Whether only its node can say if it is finished, since the close that has saved it may have been the last.
+    pub fn awaits_release(&self) -> bool {
+        self.was_just_closed() && self.writing.fate == Fate::Sealed && !self.is_log
+    }
+
     /// Whether it only keeps the copy of a [silent](super::silence) node's file from other sites.
     pub fn is_of_copy(&self) -> bool {
         self.writing.fate == Fate::Sealed && self.writing.is_unasked && !self.is_log

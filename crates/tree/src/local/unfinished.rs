@@ -2,9 +2,9 @@
 //!
 //! One whose hold is broken off is *set aside*: as a conflict copy beside the last finished version, or else under the marked name
 //! `NAME (unfinished from SITE DATE TAG)`. One that stays held for long is *shared*: a second file under the marked name has its bytes
-//! until the hold ends. Both carry [`UNFINISHED_XATTR`], whose value is the node that was writing them.
+//! until the hold ends, for its owner alone. Both carry [`UNFINISHED_XATTR`], whose value is the node that was writing them.
 
-use hawser_model::{AttrChange, Attrs, Body, Lamport, Level, Name, NodeId, Place, Seen};
+use hawser_model::{Attrs, Body, Lamport, Level, Name, NodeId, Place, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::Unseen;
@@ -15,9 +15,7 @@ use crate::shown::face::Face;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, load};
 use crate::view::Thing;
-use crate::{
-    CallError, Fate, Ino, LastShown, Manner, Overwrites, Save, UNFINISHED_XATTR, View, is_lock_name,
-};
+use crate::{Fate, Ino, LastShown, Manner, Overwrites, Save, UNFINISHED_XATTR, View, is_lock_name};
 
 /// Why a version will not be finished.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,6 +61,13 @@ pub(super) fn mark(attrs: &mut Attrs, node: NodeId) {
     attrs.xattrs.insert(UNFINISHED_XATTR.into(), node.0.to_be_bytes().into());
 }
 
+/// The attributes of a shared file. It can keep bytes that its file no longer has, and no other site's change of that file's rights reaches it.
+fn for_owner_alone(file: &Attrs) -> Attrs {
+    let mut attrs = Attrs::new(0o600, file.uid, file.gid);
+    notes(file).for_each(|(name, value)| _ = attrs.xattrs.insert(name.clone(), value.clone()));
+    attrs
+}
+
 impl View<'_> {
     /// Whether the user had `begun` to replace the version that has since been `restored`.
     pub(super) fn was_undone(&self, by: u32, begun: Seen, restored: Seen) -> bool {
@@ -78,7 +83,10 @@ impl View<'_> {
     /// Whether [`crate::Call::Share`] would let other sites have all that the site has of a held file.
     pub fn can_share(&self, ino: Ino) -> bool {
         self.level() >= Level::UNFINISHED_FILES
-            && self.hold_on(ino).is_some_and(|hold| hold.is_log || hold.writing.fate.is_half())
+            && self.hold_on(ino).is_some_and(|hold| {
+                let is_by_silent = || self.silent_writers().into_iter().any(|node| hold.is_by(node));
+                hold.is_log || hold.writing.fate.is_half() || is_by_silent()
+            })
     }
 
     /// The file that has the `shared` bytes, unless somebody has made it their own.
@@ -157,11 +165,12 @@ impl Edit<'_, '_> {
             return whole;
         };
         let Face { seen, author, saved_at, claim, apart, .. } = *before;
+        let layer = before.layer.clone();
         // A claim is to one name, and the save may have brought a conflict copy to another.
         let claim = if before.place == whole.place { claim } else { Lamport(0) };
         let Face { seen: begun, author: by, .. } = *self.face(slot);
         self.tree.txn.put(Table::Unlinked, undone_key(begun), &Undone { begun, by: by.uid, restored: seen });
-        Face { seen, author, saved_at, claim, apart, ..whole }
+        Face { seen, author, saved_at, claim, apart, layer, ..whole }
     }
 
     /// Puts what was `closed` beside `file`, unless that or its last `whole` version has the same bytes.
@@ -261,13 +270,21 @@ impl Edit<'_, '_> {
     pub fn share(&mut self, ino: Ino) {
         let view = self.tree.view();
         let (Ok(file), Some(hold)) = (view.thing(ino), view.hold_on(ino)) else { return };
-        let silent = view.silent_writers();
-        if file.is_copy() && hold.holders.iter().all(|(by, _)| silent.contains(by)) {
+        let (silent, can_share) = (view.silent_writers(), view.can_share(ino));
+        let (absent, present): (Vec<_>, Vec<_>) =
+            hold.holders.iter().partition(|(by, _)| silent.contains(by));
+        if file.is_copy() && present.is_empty() {
             self.urgent = true;
             return self.slots_of(&file).into_iter().for_each(|slot| self.slot(slot).hold = None);
         }
-        let Face { place, body, mtime, mut attrs, .. } = file.leader().clone();
-        if !view.can_share(ino) {
+        // Sites must converge without a silent node, so its last close now counts as it does after a crash.
+        for (node, number) in absent {
+            self.release(number, node, false);
+            self.urgent = true;
+        }
+        let (view, Face { place, body, mtime, attrs, .. }) = (self.tree.view(), file.leader().clone());
+        let Some(&(writer, _)) = present.first() else { return };
+        if !can_share || !hold.is_log && !hold.writing.fate.is_half() {
             return;
         } else if hold.is_log {
             self.urgent = true;
@@ -276,7 +293,8 @@ impl Edit<'_, '_> {
         let earlier = hold.shared.as_deref().filter(|it| it.of == place).and_then(|it| view.shared_file(it));
         let (slots, dir) = (self.slots_of(&file), self.directory_of(&file));
         self.by.uid = file.leader().author.uid;
-        mark(&mut attrs, hold.holders[0].0);
+        let mut attrs = for_owner_alone(&attrs);
+        mark(&mut attrs, writer);
         let mut shared = None;
         if body.bytes_apart().is_some() && !is_lock_name(&place.name) {
             let ino = earlier.as_ref().map_or_else(|| self.tree.header.next_ino(), Thing::ino);
@@ -306,16 +324,30 @@ impl Edit<'_, '_> {
         self.urgent = true;
     }
 
-    /// Makes a held file's `changes` to its shared bytes too, but lets nobody new in: those bytes may have been overwritten since.
-    pub fn set_attrs_of_share(&mut self, ino: Ino, changes: &[AttrChange]) -> Result<(), CallError> {
-        let view = self.tree.view();
-        if let Some(shared) = view.hold_on(ino).and_then(|hold| view.shared_file(&*hold.shared?)) {
-            let (before, mut after) = (shared.attrs(), shared.attrs());
-            _ = after.apply_all(changes);
-            self.set_attrs(shared.ino(), &before.changes_to(&after.no_wider_than(&before)), None)?;
-            self.urgent = true;
+    /// Call it at the end of any call. Shared bytes go with their file to another directory, which decides who may read them.
+    pub fn move_shares_along(&mut self) {
+        let slots = self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|it| &it.slots);
+        let held = slots.filter_map(|slot| Some((slot.hold.as_ref()?.shared.clone()?, slot.now.clone()?)));
+        for (shared, file) in Vec::from_iter(held) {
+            let view = self.tree.view();
+            let dirs = view.directory_of(shared.of.parent).zip(view.directory_of(file.place.parent));
+            let Some((from, to)) = dirs.filter(|(from, to)| from.ino != to.ino) else { continue };
+            // Somebody may have put them elsewhere. Or they have just moved, with a file that this one has merged with.
+            let marked = view.shared_file(&shared).filter(|it| self.directory_of(it).ino == from.ino);
+            let Some(marked) = marked.filter(|it| self.still_shows(it)) else { continue };
+            if self.tree.view().is_way_out(from.ino, to.ino) {
+                self.prepare_to_expose(&marked);
+            }
+            let name = self.free_name(&Face { place: file.place.clone(), ..marked.leader().clone() }, true);
+            let slots = self.slots_to_move(&from, &marked);
+            self.move_to(&slots, &to, &name);
+            for slot in self.slots() {
+                let link = self.slot(slot).hold.as_mut().and_then(|hold| hold.shared.as_mut());
+                if let Some(link) = link.filter(|it| it.ino == shared.ino) {
+                    (link.name, link.of) = (name.clone(), file.place.clone());
+                }
+            }
         }
-        Ok(())
     }
 
     /// Call it last. It removes the shared files whose holds have ended, in one entry with what takes their place.

@@ -114,6 +114,11 @@ impl View<'_> {
         earlier.into_iter().map(|(_, id)| DraftId(id)).collect()
     }
 
+    /// Whether a directory is a git directory or a marked folder, or lies in one.
+    pub(crate) fn lies_in_unit(&self, dir: ObjectId) -> bool {
+        !UnitsOfFolders::default().of(self, dir).is_empty()
+    }
+
     fn is_git_directory(&self, id: ObjectId, name: &Name) -> bool {
         let has = |name: &str| !self.tenants(&[id], &self.header.names.key(name.as_bytes())).is_empty();
         name.as_bytes().ends_with(b".git") || ["HEAD", "objects", "refs"].into_iter().all(has)

@@ -18,7 +18,7 @@ pub(super) fn check_attrs(attrs: &Attrs) -> Result<(), CallError> {
 }
 
 /// Sites that add attributes at the same time can pass the bound, and must be able to get back under it.
-pub(super) fn check_growth(before: &Attrs, after: &Attrs) -> Result<(), CallError> {
+pub fn check_growth(before: &Attrs, after: &Attrs) -> Result<(), CallError> {
     // A call that adds a copy has all of them counted, or a program could name its attributes so and have no bound.
     let adds_copy = after.xattr_copies().any(|(name, value)| before.xattrs.get(name) != Some(value));
     let counted = |attrs: &Attrs| {

@@ -96,6 +96,7 @@ impl Tree<'_> {
             record.choices.retain(|choice| is_other(choice.version));
             let barriers = self.view().barriers(face.place.parent);
             record.choices.push(Choice { version: seen.version, entry: entry.id, barriers });
+            record.end_withdrawal(seen.version);
             self.store(seen.object, record);
         }
     }

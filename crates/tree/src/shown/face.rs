@@ -3,12 +3,12 @@
 use std::cmp::Reverse;
 
 use hawser_model::{
-    Attrs, Body, DEFAULT_ACL, Keeper, Lamport, Name, ObjectId, Place, Seen, Time, VersionId, codec,
+    Added, Attrs, Body, DEFAULT_ACL, Keeper, Lamport, Name, ObjectId, Place, Seen, Time, VersionId, codec,
 };
 use hawser_rules::{Arrival, Note, Object, OldVersion, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::Ino;
+use crate::{Ino, LogNote};
 
 /// The timestamp of whatever is still a draft: later than any entry, until it is sealed.
 pub(crate) const DRAFT: Lamport = Lamport(u64::MAX);
@@ -40,6 +40,9 @@ pub(crate) struct Face {
     pub keepers: Vec<Keeper>,
     /// What it keeps [for a lock's sake](crate::shown::locked_names), and would lose by the log alone.
     pub kept: Option<Kept>,
+    /// See [`hawser_model::Action::InLayer`].
+    #[serde(with = "Added::<7147>")]
+    pub layer: Option<Box<[u8; 16]>>,
 }
 
 /// See [`Face::kept`].
@@ -75,6 +78,7 @@ impl Face {
             notes: branch.notes.clone(),
             keepers: branch.keepers.clone(),
             kept: None,
+            layer: version.layer.clone(),
         }
     }
 
@@ -82,15 +86,25 @@ impl Face {
         self.body.is_directory()
     }
 
+    /// If it is a database's log or journal, and names its version.
+    pub fn log_note(&self) -> Option<LogNote> {
+        LogNote::on(&self.body, &self.attrs)
+    }
+
     /// Whose copy it is, if it is one: who last saved it or put it in its place.
     pub fn label(&self) -> Stamp {
         if self.saved_at > self.arrival.lamport { self.author } else { self.arrival.by }
     }
 
+    /// Whether it has come under void keys, and so gives way to all others that want its place.
+    pub fn yields(&self) -> bool {
+        self.arrival.yields && self.claim == Lamport(0)
+    }
+
     /// Sorts the faces that want one place, the best entitled first.
     pub fn precedence(&self) -> impl Ord + use<> {
         let kept = self.kept.filter(|kept| *kept >= Kept::Name);
-        let yields = self.arrival.yields && self.claim == Lamport(0);
+        let yields = self.yields();
         (Reverse(kept), yields, !self.is_directory(), Reverse(self.claim), self.arrival.rank(), self.seen)
     }
 
@@ -119,9 +133,13 @@ impl Face {
             && self.place.parent != ObjectId::QUARANTINE
             && self.attrs.admits_the_same(&other.attrs)
             && self.attrs.xattrs.get(DEFAULT_ACL) == other.attrs.xattrs.get(DEFAULT_ACL)
-            && (self.company(), self.kept) == (other.company(), other.kept)
-            // Two sites may give their entries the same timestamp.
-            && (!self.apart || self.author.site == other.author.site)
+            && self.kept == other.kept
+            && (self.layer.is_some() && self.layer == other.layer || self.keeps_company_with(other))
+    }
+
+    fn keeps_company_with(&self, other: &Self) -> bool {
+        // Two sites may give their entries the same timestamp.
+        self.company() == other.company() && (!self.apart || self.author.site == other.author.site)
     }
 
     /// The save whose versions alone it merges with, if it is kept apart.
@@ -138,6 +156,11 @@ impl Face {
     /// Whether it has a conflict record of its own. Clashes of names are derived instead.
     pub fn is_noted(&self) -> bool {
         !self.notes.is_empty() || self.pinned_from.is_some() || self.removed_by.is_some()
+    }
+
+    /// That, or it is a log, which has one while it is [beside no database](crate::view::logs).
+    pub fn may_have_record(&self) -> bool {
+        self.is_noted() || self.log_note().is_some()
     }
 
     /// Its term in the tree's digest. The arrival is in it because it decides who keeps a name.

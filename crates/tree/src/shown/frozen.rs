@@ -253,7 +253,8 @@ impl Tree<'_> {
         }
         let stays = |old: &Face| {
             is.iter().any(|new| {
-                let is_same = (new.ino, &new.place, &new.body) == (old.ino, &old.place, &old.body);
+                let is_same = (new.ino, &new.place, &new.body) == (old.ino, &old.place, &old.body)
+                    && new.log_note() == old.log_note();
                 // A commit or a claim can give a contested name to a file that has not changed otherwise.
                 is_same && ((old.seen == new.seen && old.ranks_like(new)) || !view.is_contested(old))
             })
@@ -278,7 +279,15 @@ impl Tree<'_> {
     }
 
     fn freeze_as(&mut self, id: ObjectId, faces: Vec<Face>, cause: Cause) {
-        let (record, mut objects) = (self.view().record(id), self.view().frozen_for(cause));
+        let (mut record, mut objects) = (self.view().record(id), self.view().frozen_for(cause));
+        // A version that [puts back](Self::land_again) one of these has its number, which must go with whatever is done to the face.
+        for landed in &mut record.landed {
+            let is_put_back =
+                |face: &Face| face.ino == landed.ino && self.view().is_made_from(landed.version, face.seen);
+            if faces.iter().any(is_put_back) {
+                landed.ino = self.header.next_ino();
+            }
+        }
         self.header.totals.frozen += u64::from(objects.is_empty());
         objects.insert(id);
         self.txn.put(Table::Locked, cause.key(), &(cause, objects));
@@ -287,6 +296,9 @@ impl Tree<'_> {
 
     /// Whatever has another cause to wait is frozen again at the end of the command.
     fn unfreeze(&mut self, cause: Cause) {
+        if let Cause::Lock(ino) = cause {
+            self.wake_for_lock(ino);
+        }
         let objects = self.view().frozen_for(cause);
         if !objects.is_empty() {
             self.txn.delete(Table::Locked, cause.key());
@@ -319,13 +331,20 @@ impl View<'_> {
         self.is_under_lock(id) && self.record(id).faces(id).iter().any(|face| self.is_contested(face))
     }
 
-    /// The locked file that wants a place, or whose companion's it is.
+    /// The locked file that wants a place, or whose companion's it is. Or a locked log, whose name [depends](crate::view::logs) on what is there.
     pub(crate) fn lock_over(&self, place: &Place) -> Option<Ino> {
         let lock_at = |place: &Place| {
             let tenants = self.keeps_any().then(|| self.tenants_at(place))?;
             tenants.iter().map(|tenant| tenant.ino).find(|ino| self.keeps(*ino))
         };
-        lock_at(place).or_else(|| lock_at(&Place { name: Companion::of(&place.name)?.1, ..*place }))
+        let locked_log = || {
+            let places = Companion::LOGS.into_iter().filter_map(|kind| kind.place_beside(place));
+            let mut logs = self.keeps_any().then_some(places)?.flat_map(|it| self.tenants_at(&it));
+            logs.find(|it| self.keeps(it.ino) && self.has_log_note(it.object)).map(|it| it.ino)
+        };
+        lock_at(place)
+            .or_else(|| lock_at(&Place { name: Companion::of(&place.name)?.1, ..*place }))
+            .or_else(locked_log)
     }
 
     /// All the files that other sites' changes are kept from.

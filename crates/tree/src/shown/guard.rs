@@ -10,7 +10,10 @@
 //!
 //! A move behind a new barrier is guarded too. If that is a file's, the guard only settles which of two moves stands.
 //!
-//! A directory is guarded once, and again only when the barriers above it change. So is a file, once that is committed.
+//! A program may keep a file open for hours before it saves. So the guards that are lacking at its open come with its save, and are logged
+//! if another site has taken the file from behind its barriers meanwhile. Until then, its node lets nobody else open it who could not pass them.
+//!
+//! A directory is guarded once, and again only when the barriers above it change, or [fall and return](super::lapses). So is a file, once that is committed.
 //!
 //! Barriers also go on purpose: Kari cleans `bid/prices`, and then opens `bid` or moves the file out. Other sites get
 //! that in the same order, but the new bytes come later. Until then they show the old version, and *withhold* it.
@@ -19,12 +22,18 @@
 
 use std::collections::BTreeMap;
 
-use hawser_model::{Action, Attrs, Barrier, Barriers, Kind, Lamport, ObjectId, Op, Passage, Place, Seen};
+use hawser_model::{
+    Action, Attrs, Barrier, Barriers, Kind, Lamport, Lapses, Level, ObjectId, Op, Passage, Place, Seen,
+    add_lapses,
+};
 use hawser_rules::{Branch, Object, Version};
 
 use crate::local::sketch::Slot;
 use crate::shown::face::Face;
-use crate::{Ascent, Call, DraftId, Ino, Item, Journal, Reader, Tree, View};
+use crate::{Ascent, Call, DraftId, Ino, Item, Journal, Reader, Save, Tree, View};
+
+/// The rights to list and enter a directory.
+const BROWSE: u16 = 0o5;
 
 /// Whether `reader` could surely pass `barriers`, behind which `author` has saved something.
 pub(super) fn has_passed(reader: Reader, barriers: &Barriers, author: u32) -> bool {
@@ -114,7 +123,7 @@ impl View<'_> {
     /// The barriers that somebody passes by moving a thing, which the log may know as `seen`, out of `directory`.
     pub(crate) fn barriers_left(&self, seen: Option<Seen>, directory: ObjectId) -> Barriers {
         let relied_on = seen.into_iter().flat_map(|seen| self.relied_on(seen, directory));
-        self.barriers(directory).into_iter().chain(relied_on).collect()
+        self.renewed(self.barriers(directory), directory).into_iter().chain(relied_on).collect()
     }
 
     /// The barriers that work in a version's branch is known to rely on, if the log has it in `directory`.
@@ -132,7 +141,7 @@ impl View<'_> {
     /// would make it again in `Recovered/`, where only its mode protects it.
     pub(crate) fn guard_for_save(&self, basis: Seen, place: &Place, changes_access: bool) -> Option<Action> {
         let entered = Some(self.barriers_needed(place.parent)).filter(|barriers| !barriers.is_empty())?;
-        let left = self.relied_on(basis, place.parent);
+        let (entered, left) = (self.renewed(entered, place.parent), self.relied_on(basis, place.parent));
         let since = self.admitted_branch_of(basis).map_or(Lamport(0), |branch| branch.arrival.lamport);
         let (object, is_tentative) = self.object_and_status(basis.object);
         let is_settled = !is_tentative
@@ -141,16 +150,21 @@ impl View<'_> {
             place: place.clone(),
             since,
             passage: Passage { left, entered },
+            is_open: false,
         })
     }
 
     /// The guard for a move behind a new barrier. Programs go on working in what they have open, so it cannot wait for a save.
     pub(crate) fn guard_for_move(&self, seen: Seen, moved: &Action) -> Option<Action> {
-        let Action::Move { to, passage, .. } = moved else { return None };
+        let Action::Move { from, to, passage, .. } = moved else { return None };
+        let is_needed_beyond = |passed: &Barriers| !self.barriers_needed(to.parent).is_subset(passed);
+        // After a lapse, `left` may have a barrier that the thing was not behind.
+        let is_renewed = passage.entered.difference(&passage.left).any(Barrier::is_renewal);
         let is_new = !passage.entered.is_subset(&passage.left)
-            && !self.barriers_needed(to.parent).is_subset(&passage.left);
+            && (is_needed_beyond(&passage.left)
+                || is_renewed && is_needed_beyond(&self.barriers(from.parent)));
         let since = self.admitted_branch_of(seen).filter(|_| is_new)?.arrival.lamport;
-        Some(Action::Guard { place: to.clone(), since, passage: passage.clone() })
+        Some(Action::Guard { place: to.clone(), since, passage: passage.clone(), is_open: false })
     }
 
     /// What goes before a delete of the version `old`, or a save over it, if that is behind any barrier.
@@ -240,6 +254,85 @@ impl View<'_> {
         Some(object.branches.swap_remove(found.branch))
     }
 
+    /// The guards that a directory and those above it lack.
+    fn guards_down_to(&self, directory: ObjectId) -> Vec<Op> {
+        if !self.may_be_private(directory) {
+            return Vec::new();
+        }
+        let (mut above, mut lapses, mut ops) = (Vec::new(), Lapses::new(), Vec::new());
+        let lineage = self.lineage(directory);
+        let idle = Barrier::idle_along(lineage.iter().skip(1).map(|(_, branch)| &branch.attrs));
+        for (id, branch) in lineage.into_iter().skip(1) {
+            let Branch { place, arrival, guarding, .. } = &branch;
+            let entered = &Barrier::along(above.iter().copied().map(Some)) - &idle;
+            let entered = Barrier::with_renewals(entered, &lapses);
+            if !entered.is_subset(&guarding.relied_on) {
+                let passage = Passage { left: guarding.relied_on.clone(), entered };
+                let action =
+                    Action::Guard { place: place.clone(), since: arrival.lamport, passage, is_open: false };
+                ops.push(Op { seen: Seen { object: id, version: id.0 }, action });
+            }
+            add_lapses(&mut lapses, guarding.lapses.clone());
+            above.extend(branch.attrs.barrier().filter(|barrier| !above.contains(barrier)));
+        }
+        ops
+    }
+
+    /// The guards that a file which is being opened for writing lacks. See [`crate::LastShown::guards`].
+    pub fn guards_at_open(&self, file: &Item) -> Vec<Op> {
+        if self.level() < Level::GUARDS_OF_OPENS {
+            return Vec::new();
+        }
+        let mut guards = self.guards_down_to(file.place.parent);
+        if let Some(Action::Guard { place, since, passage, .. }) =
+            self.guard_for_save(file.seen, &file.place, false)
+        {
+            guards
+                .push(Op { seen: file.seen, action: Action::Guard { place, since, passage, is_open: true } });
+        }
+        guards
+    }
+
+    /// Whether another site has moved what one of those is for from behind barriers that have stood ever since, and had not passed them.
+    fn is_overdue(&self, guard: &Op) -> bool {
+        let Action::Guard { place, since, passage, .. } = &guard.action else { return false };
+        let has_escaped = |branch: Branch| {
+            ![place.parent, ObjectId::QUARANTINE].contains(&branch.place.parent)
+                && branch.arrival.by.site != self.site()
+                && !branch.guarding.honours(&passage.entered, *since)
+        };
+        // One that has fallen and returned has a new renewal.
+        let have_stood = || {
+            let standing = &self.barriers(place.parent) & &passage.entered;
+            self.renewed(standing, place.parent) == passage.entered
+        };
+        self.admitted_branch_of(guard.seen).is_some_and(has_escaped) && have_stood()
+    }
+
+    /// The barriers behind which a save that brings these `guards` along would take its file back.
+    pub fn barriers_overdue(&self, guards: &[Op]) -> Barriers {
+        let overdue = guards.iter().filter(|guard| self.is_overdue(guard));
+        let passages = overdue.filter_map(|guard| match &guard.action {
+            Action::Guard { passage, .. } => Some(&passage.entered),
+            _ => None,
+        });
+        passages.flatten().filter(|barrier| !barrier.is_renewal()).copied().collect()
+    }
+
+    /// The barriers above the places of these `guards` that let a user list and enter. Of a Windows access list, only Samba can tell.
+    pub fn barriers_admitting(&self, guards: &[Op], uid: u32, groups: &[u32]) -> Barriers {
+        let above = guards.iter().flat_map(|guard| match &guard.action {
+            Action::Guard { place, .. } => self.lineage(place.parent),
+            _ => Vec::new(),
+        });
+        let above = above.filter_map(|(_, Branch { attrs, .. })| {
+            Some((attrs.barrier()?, attrs.nt_acl().is_none() && attrs.grants(uid, groups, BROWSE)))
+        });
+        // Directories with different owners can be one barrier.
+        let (open, closed): (Vec<_>, Vec<_>) = above.partition(|(_, admits)| *admits);
+        open.into_iter().map(|(barrier, _)| barrier).filter(|it| !closed.contains(&(*it, false))).collect()
+    }
+
     /// The directories into which a call puts something.
     fn targets(&self, call: &Call) -> Vec<ObjectId> {
         let members = |dir: Ino| self.directory(dir).map(|dir| dir.members).unwrap_or_default();
@@ -260,6 +353,14 @@ impl Tree<'_> {
     /// Guards the way to wherever `call` puts something. That is logged before the call, so that no site
     /// ever has the work without it.
     pub(crate) fn guard_targets(&mut self, uid: u32, call: &Call, journal: &mut dyn Journal) {
+        if let Call::Save(Save { last_shown: Some(last), .. }) = call {
+            // One at a time, since the barriers above each may depend on the one before.
+            for guard in &last.guards {
+                if self.view().is_overdue(guard) {
+                    journal.append(self, uid, vec![guard.clone()]);
+                }
+            }
+        }
         let mut targets = self.view().targets(call);
         targets.dedup();
         targets.into_iter().for_each(|directory| self.guard_directory(uid, directory, journal));
@@ -267,22 +368,7 @@ impl Tree<'_> {
 
     /// Guards a directory and those above it.
     pub(crate) fn guard_directory(&mut self, uid: u32, directory: ObjectId, journal: &mut dyn Journal) {
-        if !self.view().may_be_private(directory) {
-            return;
-        }
-        let (mut above, mut ops) = (Vec::new(), Vec::new());
-        let lineage = self.view().lineage(directory);
-        let idle = Barrier::idle_along(lineage.iter().skip(1).map(|(_, branch)| &branch.attrs));
-        for (id, branch) in lineage.into_iter().skip(1) {
-            let Branch { place, arrival, guarding, .. } = &branch;
-            let entered = &Barrier::along(above.iter().copied().map(Some)) - &idle;
-            if !entered.is_subset(&guarding.relied_on) {
-                let passage = Passage { left: guarding.relied_on.clone(), entered };
-                let action = Action::Guard { place: place.clone(), since: arrival.lamport, passage };
-                ops.push(Op { seen: Seen { object: id, version: id.0 }, action });
-            }
-            above.extend(branch.attrs.barrier().filter(|barrier| !above.contains(barrier)));
-        }
+        let ops = self.view().guards_down_to(directory);
         if !ops.is_empty() {
             journal.append(self, uid, ops);
         }

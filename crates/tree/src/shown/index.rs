@@ -72,6 +72,7 @@ impl Tree<'_> {
             self.touched.add(Event::Inode(face.ino));
             new.ctime = self.now;
         }
+        self.announce_times_of_merged(old, &new);
         if let ([was], [is]) = (&was[..], &is[..])
             && is.is_directory()
             && was.mtime != is.mtime
@@ -95,7 +96,7 @@ impl Tree<'_> {
 
         let (old_share, new_share) = (share(id, old, &gone), share(id, &new, &come));
         self.header.totals.exchange(&old_share, &new_share);
-        let noted = |faces: &[Face]| faces.iter().any(Face::is_noted);
+        let noted = |faces: &[Face]| faces.iter().any(Face::may_have_record);
         let seeks = |record: &Record| {
             record.incoming().chain(record.missing()).next().is_some()
                 || record.lacking_pins().next().is_some()
@@ -111,6 +112,10 @@ impl Tree<'_> {
         self.flag(Table::Meta, &stray_key(id), old.has_stray(), new.has_stray());
         let has_unread = |record: &Record| record.open_unread().next().is_some();
         self.flag(Table::Meta, &lasting_key(id), has_unread(old), has_unread(&new));
+        let (listed, to_list) = (old.listing_as_repeat(id), new.listing_as_repeat(id));
+        if let Some(key) = listed.as_ref().or(to_list.as_ref()) {
+            self.flag(Table::Meta, key, listed.is_some(), to_list.is_some());
+        }
         let doubted = |record: &Record| record.is_doubted(&self.view());
         // The old record may have no row, if it is doubted only because this command has retired its author.
         let is_doubted = doubted(&new);
@@ -172,6 +177,22 @@ impl Tree<'_> {
             self.view().note_stored(id, new);
         }
         refacing
+    }
+
+    /// Merged files show [the time of one that is finished](View::time_of), so a hold can change that though no face changes.
+    fn announce_times_of_merged(&mut self, old: &Record, new: &Record) {
+        let held = |record: &Record| {
+            let slots = record.sketch.iter().flat_map(|sketch| &sketch.slots).filter(|it| it.hold.is_some());
+            Vec::from_iter(slots.flat_map(|slot| &slot.now).map(|face| (face.ino, face.place.clone())))
+        };
+        let (was, is) = (held(old), held(new));
+        for (_, place) in was.iter().chain(&is).filter(|it| was.contains(it) != is.contains(it)) {
+            let tenants: Vec<Tenant> =
+                load(&self.txn, Table::Names, self.name_row(place).1).unwrap_or_default();
+            if tenants.len() > 1 || self.header.shared_places > 0 {
+                self.touched.place(place.clone(), None, false, tenants.len() > 1);
+            }
+        }
     }
 
     pub(super) fn flag(&mut self, table: Table, key: &Key, was: bool, is: bool) {
@@ -322,7 +343,12 @@ impl Touched {
                 let key = view.key(name).into_owned();
                 // A real name of this form makes a copy of another place take its second choice.
                 let dir = conflict_name::parse(&key).and_then(|_| view.directory_of(parent));
-                places.extend(dir.and_then(|dir| Some((parent, view.original_of(&dir, &key)?))));
+                let original = dir.and_then(|dir| view.original_of(&dir, &key));
+                // A database's logs are named after its sides.
+                let database = original.clone().and_then(|it| Name::new(it).ok());
+                let databases = database.iter().chain(change.contested.then_some(name));
+                places.extend(databases.flat_map(|it| view.keys_of_logs(it)).map(|key| (parent, key)));
+                places.extend(original.map(|key| (parent, key)));
                 places.extend((change.contested || any_merged).then_some((parent, key)));
             }
         }

@@ -103,6 +103,9 @@ pub(crate) struct Landed {
     /// Its entry is held, so it is only in stock.
     #[serde(with = "Added::<7305>")]
     pub is_held: bool,
+    /// It is [not shown](super::withdrawn) at this place.
+    #[serde(with = "Added::<9419>")]
+    pub withdrawn_from: Option<Box<Place>>,
 }
 
 impl Record {
@@ -151,6 +154,7 @@ impl Record {
         self.admitted_versions()
             .filter(|(found, _)| self.occupied || !object.is_dismissed(found.position()))
             .map(|(found, ino)| Face::new(id, object, &found, ino))
+            .filter(|face| !self.is_withdrawn(face.seen.version, &face.place))
             .collect()
     }
 
@@ -222,7 +226,14 @@ impl Record {
             self.landed.remove(newest);
         }
         let superseded = (object.branches[found.branch].head.id != version).then_some(found);
-        self.landed.push(Landed { version, ino, superseded, is_disowned: false, is_held: true });
+        self.landed.push(Landed {
+            version,
+            ino,
+            superseded,
+            is_disowned: false,
+            is_held: true,
+            withdrawn_from: None,
+        });
         true
     }
 

@@ -255,9 +255,13 @@ impl View<'_> {
         self.rows.scan(Table::Meta, ROW, ROW).next().map(|(_, row)| decode_row(Table::Meta, &row))
     }
 
-    /// The things that want a place, unless only one face does.
+    /// The things that want a place, unless only one face does and that is no log.
     fn rivals(&self, parent: ObjectId, key: &[u8]) -> Vec<Thing> {
-        let dir = self.directory_of(parent).filter(|dir| self.tenants(&dir.members, key).len() > 1);
+        let may_be_renamed = |dir: &Directory| match &self.tenants(&dir.members, key)[..] {
+            [one] => self.has_log_note(one.object),
+            all => !all.is_empty(),
+        };
+        let dir = self.directory_of(parent).filter(may_be_renamed);
         dir.map_or(Vec::new(), |dir| self.things(&dir, key))
     }
 

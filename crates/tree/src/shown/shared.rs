@@ -34,6 +34,8 @@ struct Tenancy {
     row: Key,
     place: Place,
     is_directory: bool,
+    /// See [`View::bears_on_log`].
+    bears_on_log: bool,
     own: Vec<Tenant>,
     /// The whole row, as it was then.
     all: Vec<Tenant>,
@@ -65,6 +67,10 @@ impl Tree<'_> {
         let tenancy = |(row, face): (Key, &Face)| Tenancy {
             place: face.place.clone(),
             is_directory: face.is_directory(),
+            bears_on_log: was
+                .iter()
+                .chain(is)
+                .any(|it| it.place == face.place && self.view().bears_on_log(it)),
             own: is.iter().filter(|face| row_of(face) == row).map(tenant).collect(),
             all: load(&self.txn, Table::Names, &row).unwrap_or_default(),
             row,
@@ -134,7 +140,7 @@ impl Tree<'_> {
                 self.header.shared_places > 0,
             );
         }
-        for Tenancy { row, place, is_directory, own, all: mut old } in places {
+        for Tenancy { row, place, is_directory, bears_on_log, own, all: mut old } in places {
             if self.txn.changes(Table::Names, row.as_ref()) {
                 old = load(&self.txn, Table::Names, &row).unwrap_or_default();
             }
@@ -145,7 +151,7 @@ impl Tree<'_> {
                 place,
                 is_directory.then_some(object),
                 old != new,
-                old.len().max(new.len()) > 1,
+                old.len().max(new.len()) > 1 || bears_on_log,
             );
             if old == new {
                 continue;

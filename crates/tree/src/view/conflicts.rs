@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use hawser_model::{Absence, Name, Seen, SiteId, Time};
+use hawser_model::{Absence, Level, Name, Seen, SiteId, Time};
 use hawser_rules::{Stamp, Version};
 use serde::{Deserialize, Serialize};
 
@@ -139,14 +139,14 @@ impl View<'_> {
         conflicts
     }
 
-    /// Who wrote what a side of a conflict holds. To keep a side is to save it again with its bytes and its time, perhaps
-    /// as a version of the other, and whoever does that has written none of it.
+    /// Who wrote what a side of a conflict holds. Whoever saved it may only have kept it.
     pub fn writer_of(&self, ino: Ino) -> Option<Stamp> {
         let thing = self.thing(ino).ok()?;
         let (face, name) = (thing.leader(), thing.original_name().unwrap_or(&thing.name));
-        if thing.is_directory() {
-            return Some(face.author);
+        if thing.is_directory() || self.level() >= Level::NAMED_WRITERS {
+            return Some(self.named_writer(face));
         }
+        // No entry may say so yet. It is the first to have saved these bytes with this time, of those that are remembered.
         let dir = self.directory_of(face.place.parent)?;
         let sides = self.copies(&dir, name).into_iter().chain(self.thing_named(&dir, name));
         let deleted = dir.members.iter().flat_map(|member| self.remains(*member, Some(name)));
@@ -188,6 +188,7 @@ impl View<'_> {
         let record = self.record(seen.object);
         let mut forks = record.faces(seen.object).into_iter();
         thing.faces.iter().any(Face::is_noted)
+            || thing.is_kept_away
             || thing.face_with_other_value().is_some()
             || record.missing().any(|it| it.absence == Some(Absence::Everywhere) && it.place == *place)
             || forks.any(|fork| fork.pinned_from.as_ref() == Some(&place.name))

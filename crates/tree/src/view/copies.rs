@@ -14,7 +14,15 @@ impl View<'_> {
         Ok(copies.iter().map(|copy| (copy.name.clone(), self.item(copy))).collect())
     }
 
+    /// Without the logs of other versions, which are no alternative to what has the name.
     pub(crate) fn copies(&self, dir: &Directory, name: &Name) -> Vec<Thing> {
+        let (key, keys) = (self.key(name), self.keys_of_copies(dir, name));
+        let things = keys.iter().flat_map(|key| self.things(dir, key)).filter(|it| !it.is_kept_away);
+        things.filter(|thing| thing.original_name().is_some_and(|of| self.key(of) == key)).collect()
+    }
+
+    /// The places where they may be.
+    pub(super) fn keys_of_copies(&self, dir: &Directory, name: &Name) -> Vec<Vec<u8>> {
         let key = self.key(name);
         let mut keys = vec![key.to_vec()];
         let starts = conflict_name::starts_of_copies(&key);
@@ -27,7 +35,6 @@ impl View<'_> {
         }
         keys.sort();
         keys.dedup();
-        let things = keys.iter().flat_map(|key| self.things(dir, key));
-        things.filter(|thing| thing.original_name().is_some_and(|of| self.key(of) == key)).collect()
+        keys
     }
 }

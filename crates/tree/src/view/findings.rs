@@ -6,7 +6,7 @@ use std::rc::Rc;
 use hawser_model::{Absence, Content, Name, ObjectId, Place, Seen, SiteId};
 use hawser_rules::{Ascent, Note, NoteKind, Stamp};
 
-use super::{ConflictKind, Directory, Thing, View};
+use super::{ConflictKind, Directory, Standing, Thing, View};
 use crate::shown::face::Face;
 use crate::storage::{Key, Table};
 use crate::{At, Ino, Want};
@@ -41,7 +41,11 @@ impl View<'_> {
             Search { view: self, directories: HashMap::new(), things: HashMap::new(), found: Vec::new() };
         search.clashes();
         for (id, _) in self.scan_after(Table::Noted, None) {
-            self.record(id).faces(id).into_iter().filter(Face::is_noted).for_each(|face| search.notes(face));
+            self.record(id)
+                .faces(id)
+                .into_iter()
+                .filter(Face::may_have_record)
+                .for_each(|face| search.notes(face));
         }
         search.found.extend(self.missing_records());
         // Merged members have the same history, and are one conflict.
@@ -145,7 +149,9 @@ impl Search<'_> {
                 continue;
             }
             let things = view.things(&dir, &key);
-            things[1..].iter().for_each(|copy| self.copy(&dir, copy, &things[0].name, copy.leader().label()));
+            for copy in things[1..].iter().filter(|it| !it.is_kept_away) {
+                self.copy(&dir, copy, &things[0].name, copy.leader().label());
+            }
             for (thing, face) in
                 things.iter().filter_map(|thing| Some((thing, thing.face_with_other_value()?)))
             {
@@ -186,7 +192,13 @@ impl Search<'_> {
         let things = place.or_insert_with_key(|(_, key)| self.view.things(&dir, key).into()).clone();
         let thing = things.iter().find(|thing| thing.faces.iter().any(|other| other.ino == face.ino));
         let thing = thing.expect("a face is among those that want its place");
-        if let Some(original) = &face.pinned_from {
+        // A log that lies beside its database is a part of that one's conflict.
+        let is_at_home = matches!(self.view.standing(&dir, thing), Standing::AtHome);
+        if thing.is_kept_away {
+            if self.view.copy_followed_by(&dir, thing).is_none() {
+                self.copy(&dir, thing, &thing.leader().place.name, thing.leader().label());
+            }
+        } else if let Some(original) = face.pinned_from.as_ref().filter(|_| !is_at_home) {
             self.copy(&dir, thing, original, face.author);
         }
         // Nobody has removed it: it begins that way.

@@ -3,6 +3,7 @@
 mod conflicts;
 mod copies;
 mod findings;
+pub(crate) mod logs;
 mod names;
 mod past;
 mod progress;
@@ -17,6 +18,7 @@ use hawser_rules::{Object, OldVersion};
 use serde::{Deserialize, Serialize};
 
 pub use conflicts::{Conflict, ConflictKind};
+pub(crate) use logs::Standing;
 pub(crate) use names::{Directory, Thing};
 pub use past::{Holding, Past};
 pub use progress::{DraftInfo, Need, Want};
@@ -30,7 +32,7 @@ use crate::storage::{
     Key, Remembered, Rows, Table, decode_object_row, decode_row, load, object_row_bytes, side_by_side,
 };
 use crate::tree::member_key;
-use crate::{Ascent, At, Call, CallError, Ino, Totals, part_size};
+use crate::{Ascent, At, Call, CallError, Companion, Ino, Totals, part_size};
 
 /// The tree as this site shows it, in one consistent state.
 pub struct View<'a> {
@@ -157,9 +159,11 @@ impl<'a> View<'a> {
         for (key, mut tenants) in rows.into_iter().take(limit) {
             if let [Tenant { ino, kind, spelling, .. }] = &mut tenants[..] {
                 let name =
-                    spelling.take().unwrap_or_else(|| Name::new(key).expect("an unspelt key is a name"));
-                names.push(Listed { name, ino: *ino, kind: *kind });
-                continue;
+                    spelling.take().unwrap_or_else(|| Name::new(&key[..]).expect("an unspelt key is a name"));
+                if Companion::of_log(&name).is_none() {
+                    names.push(Listed { name, ino: *ino, kind: *kind });
+                    continue;
+                }
             }
             for thing in self.things(&dir, &key) {
                 names.push(Listed { ino: thing.ino(), kind: thing.leader().body.kind(), name: thing.name });

@@ -3,6 +3,7 @@
 //! Among the faces that want one place, directories merge and so do equal files, provided that the
 //! same people may read them. A directory keeps the name, or else the latest to have claimed it, or
 //! else the first to arrive; the rest are conflict copies. What came under void keys ranks after all of those.
+//! A database's [log](super::logs) may be kept from its place even if nothing else wants that.
 //! The children of merged directories then compete for places in the same way.
 
 use std::borrow::Cow;
@@ -11,13 +12,13 @@ use std::sync::Arc;
 
 use hawser_model::{Attrs, Content, Name, ObjectId, Origin, Seen, VersionId};
 
-use super::View;
+use super::{Standing, View};
 use crate::local::layers::may_be_part_of_layer;
 use crate::shown::conflict_name::{self, Label, Original};
 use crate::shown::face::Face;
 use crate::shown::index::{Tenant, name_key};
 use crate::storage::{Key, Table, decode_row, load};
-use crate::{Ascent, CallError, Ino};
+use crate::{Ascent, CallError, Ino, LogNote};
 
 /// A directory with more members than this is read whole, once as many names have been looked up in it.
 const MANY: usize = 32;
@@ -47,6 +48,8 @@ pub(crate) struct Thing {
     pub name: Name,
     /// Whether that is the name which it wants.
     pub holds_place: bool,
+    /// It is another version's [log](super::logs), so it would not get that name by being alone there.
+    pub is_kept_away: bool,
 }
 
 /// A shown directory.
@@ -68,6 +71,11 @@ impl Thing {
         let mut attrs = self.leader().attrs.clone();
         self.faces[1..].iter().for_each(|face| attrs.merge_xattrs(&face.attrs));
         if self.is_directory() { attrs.without_membership() } else { attrs }
+    }
+
+    /// If it is a database's log or journal, and names its version.
+    pub fn log_note(&self) -> Option<LogNote> {
+        self.faces.iter().find_map(Face::log_note)
     }
 
     /// The first face that gives an attribute another value than an earlier one does.
@@ -104,7 +112,7 @@ impl Thing {
     }
 
     fn alone(face: Face) -> Self {
-        Self { name: face.place.name.clone(), faces: vec![face], holds_place: true }
+        Self { name: face.place.name.clone(), faces: vec![face], holds_place: true, is_kept_away: false }
     }
 }
 
@@ -149,19 +157,32 @@ impl View<'_> {
         face.expect("the indexes list only faces that are shown")
     }
 
-    /// The things that want one place, starting with the one that holds it.
+    /// The things that want one place, starting with the one that holds it, if any does.
     pub(crate) fn things(&self, dir: &Directory, key: &[u8]) -> Vec<Thing> {
         self.things_in_turn(dir, key).collect()
     }
 
     /// Likewise. A copy's name is derived only once it is reached.
     fn things_in_turn(&self, dir: &Directory, key: &[u8]) -> impl Iterator<Item = Thing> {
-        let (mut things, mut taken) = (self.unnamed_things(dir, key).into_iter(), Vec::new());
-        things.next().into_iter().chain(things.map(move |copy| {
-            let name = self.free_copy_name(dir, copy.leader(), &Vec::from_iter(&taken));
+        let judge = |thing: Thing| (self.standing(dir, &thing), thing);
+        let (mut things, mut taken) =
+            (Vec::from_iter(self.unnamed_things(dir, key).into_iter().map(judge)), Vec::new());
+        things.sort_by_key(|(standing, thing)| standing.rank(thing));
+        things.into_iter().enumerate().map(move |(turn, (standing, thing))| {
+            let is_kept_away = standing.rank(&thing) > Standing::Unknown.rank(&thing);
+            if turn == 0 && !is_kept_away {
+                return thing;
+            }
+            let beside = match &standing {
+                Standing::Follows(database) => self.name_beside(dir, thing.leader(), database),
+                _ => None,
+            };
+            let name = beside.filter(|name| !taken.contains(name));
+            let name =
+                name.unwrap_or_else(|| self.free_copy_name(dir, thing.leader(), &Vec::from_iter(&taken)));
             taken.push(name.clone());
-            Thing { name, holds_place: false, ..copy }
-        }))
+            Thing { name, holds_place: false, is_kept_away, ..thing }
+        })
     }
 
     /// Likewise, each as if it were alone there.
@@ -255,9 +276,10 @@ impl View<'_> {
 
     pub(crate) fn thing_named(&self, dir: &Directory, name: &Name) -> Option<Thing> {
         let key = self.key(name);
-        self.unnamed_things(dir, &key).into_iter().next().or_else(|| {
+        let holder = self.things_in_turn(dir, &key).next().filter(|it| it.holds_place);
+        holder.or_else(|| {
             let copies = self.things(dir, &self.original_of(dir, &key)?);
-            copies.into_iter().skip(1).find(|copy| self.key(&copy.name) == key)
+            copies.into_iter().find(|copy| !copy.holds_place && self.key(&copy.name) == key)
         })
     }
 
@@ -273,7 +295,7 @@ impl View<'_> {
 
     pub(super) fn thing_in(&self, dir: &Directory, face: Face) -> Thing {
         let key = self.key(&face.place.name);
-        if self.tenants(&dir.members, &key).len() == 1 {
+        if self.tenants(&dir.members, &key).len() == 1 && face.log_note().is_none() {
             return Thing::alone(face);
         }
         let thing = self.things_in_turn(dir, &key).find(|thing| thing.faces.contains(&face));

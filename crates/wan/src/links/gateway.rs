@@ -167,7 +167,7 @@ impl Gateway {
                 let (founding, level) = introduction?;
                 tracing::debug!(%peer, %level, "introduced");
                 accepted.send_replace(Some(founding));
-                marks.link(peer, control, &steward, crier.link(peer, level)).await
+                marks.link((peer, level), control, &steward, crier.link(peer, level)).await
             }));
             tasks.spawn(async move {
                 // Unlike entries, wants and offers are not signed, so another release might misread them.

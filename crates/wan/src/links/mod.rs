@@ -7,3 +7,4 @@ pub(crate) mod gateway;
 pub(crate) mod releases;
 pub(crate) mod twins;
 pub(crate) mod uplink;
+pub(crate) mod uptime;

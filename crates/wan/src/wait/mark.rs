@@ -15,7 +15,7 @@ use futures_util::FutureExt;
 use futures_util::future::join_all;
 use hawser_content::{BlobId, Purpose, Scrutiny};
 use hawser_model::codec::{self, DecodeError};
-use hawser_model::{Content, Seen, SiteId};
+use hawser_model::{Content, Level, Seen, SiteId};
 use hawser_net::Lane;
 use hawser_replica::{Lacking, Vector};
 use hawser_site::Site;
@@ -28,6 +28,7 @@ use tokio::task::JoinSet;
 use crate::fetch::{Fetcher, inherit};
 use crate::hubs::{self, Plan, steward::Steward};
 use crate::links::twins::Twins;
+use crate::links::uptime::{Uptime, Witness};
 use crate::log::wire::compress::Unpacker;
 use crate::log::wire::elastic::Elastic;
 use crate::metered::{self, Meter};
@@ -108,6 +109,7 @@ enum Message {
     /// Any other, as the next part of the link's compressed stream.
     Packed(Bytes),
     Notices(notices::Message),
+    Uptime(Uptime),
 }
 
 impl Message {
@@ -134,7 +136,7 @@ impl Message {
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let is_bounded = |message: &Self| match message {
             Self::Ask { path, .. } | Self::Tell { path, .. } => path.len() <= COPIES + 2,
-            Self::Waiting(_) | Self::Hubs(_) | Self::Packed(_) | Self::Notices(_) => true,
+            Self::Waiting(_) | Self::Hubs(_) | Self::Packed(_) | Self::Notices(_) | Self::Uptime(_) => true,
         };
         let message = (bytes.len() <= MAX_MESSAGE_BYTES).then(|| codec::decode(bytes)).transpose()?;
         message.filter(is_bounded).ok_or_else(|| DecodeError::Malformed("it is too long".into()))
@@ -154,6 +156,8 @@ pub(crate) struct Marks {
     links: watch::Sender<HashMap<SiteId, mpsc::Sender<Message>>>,
     plan: watch::Sender<Plan>,
     waits: Mutex<HashMap<SiteId, Wait>>,
+    /// Those that the node has yet to take.
+    pub(crate) witnesses: Mutex<HashMap<SiteId, Witness>>,
     asking: Mutex<HashMap<u64, Asking>>,
 }
 
@@ -276,6 +280,7 @@ impl Marks {
             plan: watch::Sender::default(),
             asking: Mutex::default(),
             waits: Mutex::default(),
+            witnesses: Mutex::default(),
         }
     }
 
@@ -356,12 +361,15 @@ impl Marks {
     /// Asks, answers and relays over one link until it ends.
     pub(crate) async fn link(
         self: Arc<Self>,
-        peer: SiteId,
+        (peer, level): (SiteId, Level),
         mut lane: Lane,
         steward: &Steward,
         notices: notices::Linked<'_>,
     ) -> Result<(), LinkError> {
         let (queue, mut queued) = mpsc::channel::<Message>(QUEUED_MESSAGES);
+        if let Some(uptime) = Uptime::now().filter(|_| level >= Level::WITNESSED_CLOCKS) {
+            let _has_room = queue.try_send(Message::Uptime(uptime));
+        }
         self.waits.lock().remove(&peer);
         self.links.send_modify(|links| drop(links.insert(peer, queue)));
         let linked = steward.link(peer);
@@ -397,6 +405,7 @@ impl Marks {
                     }
                     Message::Hubs(message) => linked.hear(message),
                     Message::Notices(message) => notices.hear(message),
+                    Message::Uptime(uptime) => _ = self.witnesses.lock().insert(peer, uptime.witness()),
                     Message::Waiting(wait) => drop(self.waits.lock().insert(peer, wait)),
                 }
             }

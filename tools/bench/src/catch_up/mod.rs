@@ -6,7 +6,6 @@ pub mod people;
 mod seeding;
 
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -273,14 +272,6 @@ impl Fleet {
         old: &[(PathBuf, Vec<u8>)],
         task: impl FnOnce() -> Result<T>,
     ) -> Result<(T, Vec<Experience>)> {
-        let stop = AtomicBool::new(false);
-        let work =
-            |site: &str| people::work(&self.bed.lab.mount(site), &format!("{label}-{site}"), old, &stop);
-        thread::scope(|scope| {
-            let people = scope.spawn(|| each_at_once(&self.sites, |site| work(site)));
-            let result = task();
-            stop.store(true, Ordering::Relaxed);
-            Ok((result?, people.join().expect("no panic")?))
-        })
+        people::while_working(&self.bed.lab, &self.sites, label, old, task)
     }
 }

@@ -133,8 +133,13 @@ impl<'a> Notes<'a> {
         Ok(())
     }
 
+    /// To the vessel, and from it.
+    pub fn waits(&self) -> [Latencies; 2] {
+        self.waits.lock().expect("no panic").clone()
+    }
+
     pub fn report(&self) -> String {
-        let [to, from] = self.waits.lock().expect("no panic").each_ref().map(|waits| {
+        let [to, from] = self.waits().map(|waits| {
             let [median, p99, slowest] = [0.5, 0.99, 1.0].map(|share| waits.quantile_ms(share) / 1e3);
             format!("median {median:.1} s, p99 {p99:.1}, slowest {slowest:.1}")
         });

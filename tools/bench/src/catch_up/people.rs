@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Result, ensure};
+use hawser_lab::Lab;
 use rand::seq::IndexedRandom;
 
-use crate::measure::Latencies;
+use crate::measure::{Latencies, each_at_once};
 use crate::workload::write_durably;
 
 /// With content that compresses to almost nothing, these saves are under 2% of a 2 Mbit/s link.
@@ -23,6 +24,24 @@ pub struct Experience {
     pub opens: Latencies,
     /// Relative to the mount.
     saved: Vec<PathBuf>,
+}
+
+/// Runs `task` while people work at each of `sites`.
+pub fn while_working<T>(
+    lab: &Lab,
+    sites: &[impl AsRef<str> + Sync],
+    label: &str,
+    old: &[(PathBuf, Vec<u8>)],
+    task: impl FnOnce() -> Result<T>,
+) -> Result<(T, Vec<Experience>)> {
+    let stop = AtomicBool::new(false);
+    let work = |site: &str| work(&lab.mount(site), &format!("{label}-{site}"), old, &stop);
+    thread::scope(|scope| {
+        let people = scope.spawn(|| each_at_once(sites, |site| work(site.as_ref())));
+        let result = task();
+        stop.store(true, Ordering::Relaxed);
+        Ok((result?, people.join().expect("no panic")?))
+    })
 }
 
 /// Saves new files under `folder`, and opens `old` ones, until told to stop.

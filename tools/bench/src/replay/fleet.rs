@@ -1,7 +1,10 @@
 //! The same exchange between real nodes.
 //!
-//! A million saves through a mount would take most of the run, so they are made straight on the stores
-//! of the stopped nodes. Their contents are ones that both sites have, which leaves the link to the log.
+//! A million saves through a mount would take most of the run, so they are made straight on the store
+//! of a stopped node. Their contents are ones that both sites have, which leaves the link to the log.
+//!
+//! A site's other nodes join afterwards. Nodes that are stopped together may not have applied the same part of
+//! their site's log, and the rest would be applied over the benchmark's rows.
 
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -11,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use hawser_lab::{Lab, Site};
 use hawser_model::{Attrs, Body, Content, Name};
-use hawser_tree::{At, Call, Ino};
+use hawser_tree::{At, Call, Ino, View};
 
 use super::Arguments;
 use super::replica::Replica;
@@ -32,7 +35,8 @@ const SAVE_EVERY: Duration = Duration::from_millis(100);
 
 pub fn run(run: &Run, arguments: &Arguments, nodes: usize) -> Result<()> {
     let sites = [SHORE, VESSEL].into_iter().chain(arguments.primary_away.then_some(OFFICE));
-    let bed = Testbed::start(run, sites.map(|name| Site::new(name).nodes(nodes)).collect())?;
+    let bed =
+        Testbed::start(run, sites.map(|name| Site::new(name).spares(nodes.saturating_sub(1))).collect())?;
     let lab = &bed.lab;
     let pool = (0..2_000).map(|n| (Path::new(POOL).join(n.to_string()), noise(n, 800))).collect();
     files::write_all(&bed.root(SHORE), &pool)?;
@@ -49,8 +53,16 @@ pub fn run(run: &Run, arguments: &Arguments, nodes: usize) -> Result<()> {
     make_last(&mut vessel, VESSEL)?;
     let (before_epoch, tentative) =
         (ashore.log().csn().0, ashore.log().tentative_entries() + vessel.log().tentative_entries());
-    drop((ashore, vessel));
-    each_at_once(apart, |site| Ok(lab.start(site)?))?;
+    let written = [ashore, vessel].map(|replica| View::new(replica.rows()).totals().digest.to_string());
+    each_at_once(apart.iter().zip(written), |(site, written)| {
+        lab.start(site)?;
+        ensure!(lab.status(site)?.tree_digest == written, "{site} has not kept the benchmark's rows");
+        Ok(())
+    })?;
+    let grow = |node: String| lab.launch(&node).and_then(|()| lab.wait_ready(&node, PATIENCE));
+    stage("adding the other nodes", || {
+        each_at_once(lab.sites(), |site| Ok((2..=nodes).try_for_each(|n| grow(format!("{site}-{n}")))?))
+    })?;
     poll(PATIENCE, || Ok(arguments.primary_away || lab.status(SHORE)?.committed_csn > before_epoch))?;
     arguments.pause()?;
 
@@ -133,7 +145,7 @@ fn time(
 
 fn stop(lab: &Lab, site: &str) -> Result<Replica> {
     lab.stop(site)?;
-    Replica::open(lab.nodes(site).iter().map(|node| lab.data_dir(node).join("rows")))
+    Replica::open(&lab.data_dir(site).join("rows"))
 }
 
 /// Saves 16 KB and reads it back, until it is `over`.

@@ -1,6 +1,6 @@
 //! One replica on a real store, driven directly.
 
-use std::path::PathBuf;
+use std::path::Path;
 
 use anyhow::{Result, bail};
 use ed25519_dalek::SigningKey;
@@ -9,14 +9,12 @@ use hawser_replica::{Command, Log, Reply, execute};
 use hawser_store::{Snapshot, Store};
 use hawser_tree::storage::{Changes, Txn};
 use hawser_tree::{Call, Item, View};
-use rayon::prelude::*;
 
 /// Commands are committed in groups, as a busy site's log does.
 const GROUP: usize = 500;
 
 pub struct Replica {
-    /// One for each node of the site.
-    stores: Vec<Store>,
+    store: Store,
     pending: Changes,
     ungrouped: usize,
     _dir: Option<tempfile::TempDir>,
@@ -35,7 +33,7 @@ impl Replica {
         };
         let start = |name| {
             let dir = tempfile::tempdir()?;
-            let mut replica = Self::open([dir.path().to_owned()])?;
+            let mut replica = Self::open(dir.path())?;
             replica.run(&Command::Start {
                 genesis: genesis.clone(),
                 site: member(name)?,
@@ -52,10 +50,9 @@ impl Replica {
         Ok([shore, start("office")?, start("vessel")?])
     }
 
-    /// The stores of a site whose nodes are stopped.
-    pub fn open(dirs: impl IntoIterator<Item = PathBuf>) -> Result<Self> {
-        let stores = dirs.into_iter().map(|dir| Store::open(&dir)).collect::<Result<_, _>>()?;
-        Ok(Self { stores, pending: Changes::default(), ungrouped: 0, _dir: None })
+    /// The store of a site's only node, which is stopped.
+    pub fn open(dir: &Path) -> Result<Self> {
+        Ok(Self { store: Store::open(dir)?, pending: Changes::default(), ungrouped: 0, _dir: None })
     }
 
     pub fn member(&self) -> Member {
@@ -64,7 +61,7 @@ impl Replica {
     }
 
     pub fn run(&mut self, command: &Command) -> Result<Reply> {
-        let mut txn = Txn::resume(self.stores[0].snapshot(), std::mem::take(&mut self.pending));
+        let mut txn = Txn::resume(self.store.snapshot(), std::mem::take(&mut self.pending));
         let executed = execute(&txn, std::time::SystemTime::now().into(), command);
         txn.absorb(executed.changes);
         self.pending = txn.into_changes();
@@ -85,9 +82,7 @@ impl Replica {
 
     pub fn commit(&mut self) -> Result<()> {
         self.ungrouped = 0;
-        let (first, others) = self.stores.split_first_mut().expect("a site has a node");
-        others.par_iter_mut().try_for_each(|store| store.commit(self.pending.clone(), &[]))?;
-        Ok(first.commit(std::mem::take(&mut self.pending), &[])?)
+        Ok(self.store.commit(std::mem::take(&mut self.pending), &[])?)
     }
 
     /// Seals all drafts, and commits.
@@ -98,7 +93,7 @@ impl Replica {
 
     /// As of the last commit.
     pub fn rows(&self) -> &Snapshot {
-        self.stores[0].snapshot()
+        self.store.snapshot()
     }
 
     pub fn log(&self) -> Log<'_> {

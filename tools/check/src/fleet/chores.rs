@@ -120,7 +120,8 @@ impl<'a> Injector<'a> {
 
     /// Waits until a site takes in the primary's commits again, or has them all.
     fn await_commits(&self, site: usize, rng: &mut impl Rng) -> Result<()> {
-        let wait = ["wait", "--site", &self.fleet.0[self.primary()].name, "--timeout", "1"];
+        let primary = &self.fleet.0[self.primary()].name;
+        let wait = ["wait", "--site", primary, "--allow-missing", "--timeout", "1"];
         let mut first = None;
         self.persist(|| {
             let status = self.status(site, rng)?;

@@ -175,7 +175,8 @@ impl<'a> Injector<'a> {
                 nodes.iter().try_for_each(|node| disks::fill(&lab.disk_dir(node), room))?;
                 let hoard = || self.clients.run(nodes.choose(rng).expect("some nodes"), Role::Hoarder);
                 if kind == Hoard {
-                    ongoing.lasts(|| self.part(Partition, &whole, hoard))??;
+                    ongoing
+                        .lasts(|| self.regardless_of_deadline(|| self.part(Partition, &whole, hoard)))??;
                 } else if rng.random_ratio(1, 3) {
                     restart = Some(ongoing.lasts(|| self.restart_while_full(planned, &nodes[0]))?);
                 } else {

@@ -296,9 +296,10 @@ impl<'a> Injector<'a> {
         }
     }
 
+    /// A site that lost its disks may have left versions missing. Whether it may is judged from the final trees.
     fn await_readable(&self, at: &str, sites: &[String]) -> Result<()> {
         let named = sites.iter().flat_map(|site| ["--site", site]);
-        let args: Vec<_> = named.chain(["--readable"]).collect();
+        let args: Vec<_> = named.chain(["--readable", "--allow-missing"]).collect();
         self.lab.wait(at, &args, PATIENCE).with_context(|| format!("{at} did not get the saves of {sites:?}"))
     }
 

@@ -19,7 +19,7 @@ use super::{Clients, PATIENCE};
 use crate::history::{Fault, FaultKind, NEVER, Recorder};
 use crate::layout::Fleet;
 
-/// How long after the run's end the nodes are still given to come back.
+/// How long after the last fault the nodes are still given to come back.
 const LAST_CHANCE: Duration = Duration::from_secs(75);
 
 pub struct Injector<'a> {
@@ -35,6 +35,8 @@ pub struct Injector<'a> {
     pub takeovers: [AtomicUsize; 2],
     pub retired: OnceLock<usize>,
     deadline: Mutex<Instant>,
+    /// How many faults are in force that the deadline does not end, and when one last ended.
+    overtime: Mutex<(usize, Instant)>,
     recorder: Recorder,
     numbers: AtomicUsize,
     cuts: Mutex<BTreeMap<usize, Vec<(String, String)>>>,
@@ -72,6 +74,7 @@ impl<'a> Injector<'a> {
             takeovers: Default::default(),
             retired: OnceLock::new(),
             deadline,
+            overtime: (0, Instant::now()).into(),
             recorder,
             numbers: 0.into(),
             cuts: Mutex::default(),
@@ -127,8 +130,18 @@ impl<'a> Injector<'a> {
         sleep(duration.min(self.deadline().saturating_duration_since(Instant::now())));
     }
 
+    /// Runs a fault that lasts until its client has done, which may be long after the deadline.
+    pub fn regardless_of_deadline<T>(&self, fault: impl FnOnce() -> T) -> T {
+        self.overtime.lock().0 += 1;
+        let result = fault();
+        let mut overtime = self.overtime.lock();
+        *overtime = (overtime.0 - 1, Instant::now());
+        result
+    }
+
     pub fn is_hopeless(&self) -> bool {
-        Instant::now() > self.deadline() + LAST_CHANCE
+        let (in_force, ended) = *self.overtime.lock();
+        in_force == 0 && Instant::now() > self.deadline().max(ended) + LAST_CHANCE
     }
 
     /// The nodes that a fault is aimed at, and then the site's other nodes.

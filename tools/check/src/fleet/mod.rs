@@ -122,7 +122,13 @@ impl Run {
         injector.prolong(self.length);
         let worked = self.supervise(&injector, || {
             self.inject_all(&injector, &finales)?;
-            clients.await_all(working, PATIENCE / 6)?;
+            // A bookkeeper may just have begun a row of 40 commits. `NoWaiting` judges each of them.
+            let roles = self.roles.iter().cycle();
+            let (bookkeepers, others): (Vec<_>, Vec<_>) =
+                working.into_iter().zip(roles).partition(|(_, role)| **role == Role::Bookkeeper);
+            for (working, patience) in [(others, PATIENCE / 6), (bookkeepers, PATIENCE)] {
+                clients.await_all(working.into_iter().map(|(client, _)| client).collect(), patience)?;
+            }
             injector.settle().context("the healed fleet did not settle")?;
             for finale in &finales {
                 injector.finale(finale).with_context(|| format!("in the finale {:?}", finale.kind))?;
@@ -213,6 +219,7 @@ impl Clients<'_> {
         Recorder::create(&self.run.dir.join("history"), node, role, Clock::Monotonic, false)
     }
 
+    /// Node by node, each in the order of the run's roles.
     fn start_steady(&self, nodes: &[String], length: Duration) -> Result<Vec<Child>> {
         nodes
             .iter()

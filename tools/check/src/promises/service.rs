@@ -17,6 +17,10 @@ const LONGEST_RECOVERY: Micros = 45 * SECOND;
 
 /// For how long SQLite itself tries again, when another node is using a write-ahead log.
 const SQLITE_RETRIES: Micros = 11 * SECOND;
+/// `docs/sqlite.md` has a program wait out another node's turn of this length at a write-ahead log,
+const LONGEST_TURN: Micros = 17 * SECOND;
+/// and several turns of this length together.
+const LONGEST_QUEUE: Micros = 50 * SECOND;
 /// So many calls of one kind cannot all fail by chance.
 const ENOUGH_TRIES: usize = 20;
 
@@ -167,6 +171,28 @@ fn may_await_index(evidence: &Evidence, call: &Call) -> bool {
             || ever(evidence, &call.node, call.exposed_from(), call.end, |it| it.is_stranded()))
 }
 
+/// For how long a call on a write-ahead log was behind nodes that then passed its index on to a third. Its wait
+/// begins afresh with each such turn, but not so often that a node could have gone ahead of it twice.
+fn behind_earlier_turns(evidence: &Evidence, call: &Call) -> Micros {
+    let is_next_door =
+        |it: &&Call| it.site() == call.site() && it.node != call.node && it.op.path() == call.op.path();
+    let (closes, mut uses): (Vec<&Call>, Vec<&Call>) =
+        evidence.calls.iter().filter(is_next_door).partition(|it| matches!(it.op, Op::Close(_)));
+    // Only a call that succeeded proves that its node had the index.
+    uses.retain(|it| it.acknowledged() && it.end < call.end);
+    uses.sort_by_key(|it| it.end);
+    let handovers = uses.windows(2).filter(|pair| pair[0].node != pair[1].node).filter_map(|pair| {
+        let ends_turn =
+            |it: &&&Call| it.node == pair[0].node && (pair[0].end..pair[1].end).contains(&it.start);
+        closes.iter().filter(ends_turn).map(|close| close.end.min(pair[1].end)).max()
+    });
+    let most = evidence.fleet.size_of(call.site()).saturating_sub(2);
+    let times: Vec<_> =
+        [call.start].into_iter().chain(handovers.filter(|time| *time > call.start).take(most)).collect();
+    let turns: Micros = times.windows(2).map(|pair| (pair[1] - pair[0]).min(LONGEST_TURN)).sum();
+    turns.min(LONGEST_QUEUE - LONGEST_TURN)
+}
+
 fn may_fail(evidence: &Evidence, call: &Call) -> bool {
     let during = |test| ever(evidence, &call.node, call.exposed_from(), call.end, test);
     let unrecorded = evidence.faults.is_none();
@@ -302,7 +328,9 @@ fn check_wait(evidence: &Evidence, call: &Call, end: Micros, verdict: &mut Verdi
             if takes_lock { |it| it.is_degraded() } else { |it| it.is_stranded() };
         holds(evidence, &call.node, time, test) || may_fetch && is_a_site_away(evidence, time)
     });
-    let waited = waited.saturating_sub(if may_await_index(evidence, call) { SQLITE_RETRIES } else { 0 });
+    let for_index =
+        may_await_index(evidence, call).then(|| SQLITE_RETRIES + behind_earlier_turns(evidence, call));
+    let waited = waited.saturating_sub(for_index.unwrap_or(0));
     // A link takes about as long to come back as a node does.
     let limit = if may_fetch { LONGEST_RECOVERY } else { LONGEST_CALL };
     if matches!(call.op, Op::Wait | Op::Apply(..) | Op::Survey) {

@@ -1,6 +1,7 @@
 //! Which versions the final tree must hold, and which it must not, where sites change the same files.
 
 use std::collections::{BTreeMap, HashMap};
+use std::iter::successors;
 
 use super::evidence::{Evidence, LOST_RACE, Saved, Survey};
 use super::{Promise, Verdict};
@@ -158,10 +159,15 @@ fn check_moved(
     let one_site = changes.iter().all(|call| call.site() == changes[0].site());
     let only_deleted = changes.iter().filter(|call| !is_delete(call)).count() == 1;
     // A delete cannot have seen what a neighbour had only staged, so that save counts as the later call.
+    // It has done so if it remains, or a version that was made from it after the delete had begun.
+    // Without that bound a save that returns late, as on a paused node, would outlive its successor's delete.
     let is_overtaken = |delete: &Call| {
-        let mut kept =
-            saves.iter().filter(|saved| places.contains_key(&saved.save.version)).map(|it| it.call);
-        kept.any(|save| {
+        let older = |child: &&Saved| {
+            let parent = saves.iter().find(|it| Some(it.save.version) == child.save.parent);
+            parent.filter(|_| !evidence.before(child.call.start, delete.start))
+        };
+        let kept = saves.iter().filter(|saved| places.contains_key(&saved.save.version));
+        kept.flat_map(|saved| successors(Some(saved), older)).map(|it| it.call).any(|save| {
             save.site() == delete.site() && save.node != delete.node && evidence.overlap(save, delete)
         })
     };

@@ -124,6 +124,57 @@ fn sqlite_waits_only_for_a_log_that_another_node_has_open() {
     }
 }
 
+/// A connection that has an answer at `from`, and closes at `to`.
+fn take_turn(story: &mut Story, node: &str, from: f64, to: f64, outcome: Outcome) {
+    story.call(from - 0.1, node, Op::Items(DATABASES[1].into()), outcome);
+    story.call(to, node, Op::Close(DATABASES[1].into()), Outcome::Done);
+}
+
+/// `ship-1` has the log until `closed`, and `ship-3` waits from 2 s until `answered`.
+fn queue(story: &mut Story, closed: f64, answered: f64) {
+    commit(story, DATABASES[1]);
+    story.call(closed, "ship-1", Op::Close(DATABASES[1].into()), Outcome::Done);
+    story.call(2.0, "ship-3", Op::Items(DATABASES[1].into()), failure(EAGAIN)).end = micros(answered);
+}
+
+fn the_row() -> Outcome {
+    Outcome::Items(vec![Some(7)])
+}
+
+#[test]
+fn sqlites_wait_begins_afresh_when_a_second_node_takes_its_turn() {
+    only_if_guilty(NoWaiting, |story, guilty| {
+        queue(story, 14.0, if guilty { 35.2 } else { 35.0 });
+        take_turn(story, "ship-2", 15.0, 40.0, the_row());
+    });
+}
+
+#[test]
+fn sqlites_wait_does_not_begin_afresh_when_another_gives_up() {
+    only_if_guilty(NoWaiting, |story, guilty| {
+        queue(story, 14.0, 24.0);
+        take_turn(story, "ship-2", 15.0, 16.0, if guilty { failure(EAGAIN) } else { the_row() });
+    });
+}
+
+#[test]
+fn sqlite_waits_out_no_turn_of_over_17_s() {
+    only_if_guilty(NoWaiting, |story, guilty| {
+        queue(story, 30.0, if guilty { 40.1 } else { 39.9 });
+        take_turn(story, "ship-2", 31.0, 45.0, the_row());
+    });
+}
+
+#[test]
+fn no_node_may_go_ahead_of_sqlite_twice() {
+    only_if_guilty(NoWaiting, |story, guilty| {
+        queue(story, 4.0, if guilty { 25.2 } else { 25.0 });
+        take_turn(story, "ship-2", 5.0, 15.0, the_row());
+        story.call(16.0, "ship-1", Op::Items(DATABASES[1].into()), the_row());
+        story.call(30.0, "ship-1", Op::Close(DATABASES[1].into()), Outcome::Done);
+    });
+}
+
 #[test]
 fn a_wait_counts_for_the_connections_that_are_opened_after_it() {
     only_if_guilty(WaitMeansHere, |story, guilty| {

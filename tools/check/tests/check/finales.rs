@@ -230,3 +230,21 @@ fn a_restored_site_lacks_a_name_only_if_its_backup_caught_that_vacant() {
         });
     }
 }
+
+#[test]
+fn a_backup_leaves_an_empty_copy_only_of_a_redirection_that_it_caught_half_way() {
+    for (at, pattern, promises) in
+        [(1.95, Redirect, &[][..]), (1.5, Redirect, &[WholeVersions]), (1.95, Replace, &[WholeVersions])]
+    {
+        let mut story = Story::new();
+        story.save(0.1, "ship-1", OWN, 3, None, Create);
+        story.save(at, "ship-1", OWN, 4, Some(3), pattern);
+        story.fault(Backup, &["ship-1", "ship-2", "ship-3"], 2.0, 2.5).detail = "for BusyBackup".into();
+        story.save(3.0, "ship-1", OWN, 5, Some(4), Replace);
+        disaster(&mut story, BusyBackup);
+        story.ends_with(OWN, 5);
+        let empty = Entry { seen: Some(Seen::Empty), ..Entry::default() };
+        story.tree.insert("own/ship/1-0/plan (conflict from ship 2027-01-04 k3f9).dwg".into(), empty);
+        story.breaks(promises);
+    }
+}

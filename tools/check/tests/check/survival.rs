@@ -211,6 +211,30 @@ fn at_one_site_only_a_neighbours_save_that_was_under_way_outlives_a_delete() {
 }
 
 #[test]
+fn a_save_that_has_outlived_a_delete_may_be_edited_again() {
+    for (at, node) in [(1.05, "ship-1"), (1.2, "ship-2"), (3.0, "ship-2")] {
+        only_if_guilty(NoNeedlessConflict, |story, guilty| {
+            let (at, node) = if guilty { (at, node) } else { (1.05, "ship-2") };
+            story.save(1.0, "ship-1", FILE, 1, None, Create);
+            story.call(at, node, Op::Delete(FILE.into()), Outcome::Done);
+            story.save(2.0, "ship-1", FILE, 2, Some(1), Truncate);
+            story.ends_with(FILE, 2);
+        });
+    }
+}
+
+#[test]
+fn a_save_that_returns_late_does_not_outlive_the_delete_of_its_successor() {
+    only_if_guilty(NoNeedlessConflict, |story, guilty| {
+        story.save(0.7, "ship-1", FILE, 1, None, Create);
+        story.save(1.0, "ship-1", FILE, 2, Some(1), Truncate).end = micros(5.0);
+        story.call(if guilty { 3.0 } else { 1.05 }, "ship-2", Op::Delete(FILE.into()), Outcome::Done);
+        story.save(2.0, "ship-3", FILE, 3, Some(2), Truncate);
+        story.ends_with(FILE, 3);
+    });
+}
+
+#[test]
 fn a_new_file_keeps_its_place_however_long_its_node_was_away() {
     only_if_guilty(ValidTree, |story, guilty| {
         story.fault(FaultKind::Isolate, &["ship-1"], 4.0, 16.0);

@@ -6,7 +6,8 @@ use std::thread;
 use std::time::Duration;
 
 use hawser_e2e::{
-    Lab, Link, Site, Topology, converge, eventually, fleet, fleet_of, noise, privileged, seal, sh,
+    Lab, Link, Site, Topology, beyond_parity, converge, eventually, fleet, fleet_of, noise, privileged, seal,
+    sh,
 };
 
 const MIB: usize = 1 << 20;
@@ -18,6 +19,7 @@ fn flip_a_byte_in_each_pack(lab: &Lab, node: &str) {
         pack.read_exact_at(&mut byte, offset).unwrap();
         pack.write_all_at(&[!byte[0]], offset).unwrap();
     }
+    beyond_parity(lab, node);
 }
 
 #[test]

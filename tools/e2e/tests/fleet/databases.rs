@@ -1,7 +1,8 @@
 //! SQLite databases that one site writes and others read.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hawser_e2e::{
     Lab, Link, PATIENCE, Program, Site, Topology, converge, eventually, fleet, privileged, seal, sh,
@@ -50,20 +51,38 @@ fn create(lab: &Lab, name: &str, mode: &str) {
     );
 }
 
+/// How long a reader leaves a database alone between its queries.
+const READERS_PAUSE: Duration = Duration::from_millis(150);
+
+/// Waits until the shore has so many commits, beside a reader there that has `querying` during each query.
+///
+/// Nothing is swapped under a lock, and on a slow machine two readers always overlap. So after a while they pause together.
+fn await_commits(lab: &Lab, name: &str, count: u64, querying: &Mutex<()>) {
+    let began = Instant::now();
+    eventually("commits to reach the other site", || {
+        if began.elapsed() > Duration::from_secs(10) {
+            let _alone = querying.lock();
+            std::thread::sleep(READERS_PAUSE);
+        }
+        commits(lab, "shore", name) == count
+    });
+}
+
 /// The vessel writes, so that the readers' site is the one whose entries commit first.
 fn write_while_others_read(lab: &Lab, name: &str, pragmas: &str, is_long_lived: bool) {
     let (mut writer, mut reader, done) =
         (Program::start(lab.mount("vessel")), Program::start(lab.mount("shore")), AtomicBool::new(false));
+    let querying = [Mutex::new(()), Mutex::new(())];
     std::thread::scope(|scope| {
-        for at in [lab.nodes("shore")[0].clone(), lab.nodes("vessel")[0].clone()] {
-            let done = &done;
+        for (site, querying) in ["shore", "vessel"].into_iter().zip(&querying) {
+            let (at, done) = (lab.nodes(site)[0].clone(), &done);
             scope.spawn(move || {
                 let mut seen = 0;
                 while !done.load(Relaxed) {
-                    let now = commits(lab, &at, name);
+                    let now = querying.lock().map(|_querying| commits(lab, &at, name)).unwrap();
                     assert!(now >= seen, "{name} at {at} has gone back from {seen} commits to {now}");
                     seen = now;
-                    std::thread::sleep(Duration::from_millis(150));
+                    std::thread::sleep(READERS_PAUSE);
                 }
             });
         }
@@ -75,7 +94,7 @@ fn write_while_others_read(lab: &Lab, name: &str, pragmas: &str, is_long_lived: 
                 }
                 commit(&mut writer);
                 if count == 15 {
-                    eventually("commits to reach the other site", || commits(lab, "shore", name) == count);
+                    await_commits(lab, name, count, &querying[0]);
                     connect(&mut reader, name, "select count(*) from t");
                 }
                 std::thread::sleep(Duration::from_millis(100));

@@ -22,6 +22,11 @@ pub fn small(name: &str) -> Site {
     Site::new(name).disk_mib(DISK_MIB)
 }
 
+/// A site of one node with as much usable room: its parity takes up to a sixteenth more.
+fn small_with_parity(name: &str) -> Site {
+    Site::new(name).disk_mib(DISK_MIB + USABLE_MIB as u64 / 16)
+}
+
 fn save(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = File::create(path)?;
     file.write_all(bytes)?;
@@ -128,7 +133,7 @@ fn deleting_frees_a_full_primary_while_a_vessel_is_away() {
     if !privileged() {
         return;
     }
-    let lab = fleet(Topology::new([small("bergen"), Site::new("skarv")]));
+    let lab = fleet(Topology::new([small_with_parity("bergen"), Site::new("skarv")]));
     let (mount, pid) = (lab.mount("bergen"), lab.pid("bergen-1"));
     lab.cut("skarv").unwrap();
     let mut first = 0;
@@ -174,7 +179,7 @@ fn one_file_can_use_nearly_the_whole_disk_and_keeps_what_was_written() {
     if !privileged() {
         return;
     }
-    let lab = fleet(Topology::new([small("bergen")]));
+    let lab = fleet(Topology::new([small_with_parity("bergen")]));
     let (path, bytes) = (lab.mount("bergen").join("model"), noise(1, DISK_MIB as usize * MIB));
     let mut file = File::create(&path).unwrap();
     assert_full(file.write_all(&bytes));

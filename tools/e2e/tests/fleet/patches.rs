@@ -5,7 +5,9 @@ use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::process::{Command, Stdio};
 
-use hawser_e2e::{Lab, Link, Site, Topology, converge, eventually, fleet, noise, privileged, seal};
+use hawser_e2e::{
+    Lab, Link, Site, Topology, beyond_parity, converge, eventually, fleet, noise, privileged, seal,
+};
 
 const KB: u64 = 1000;
 
@@ -223,6 +225,7 @@ fn a_base_that_is_damaged_at_either_end_costs_only_bytes() {
             let pack = fs::File::options().write(true).open(pack.unwrap().path()).unwrap();
             pack.write_all_at(b"rot", 150 * KB).unwrap();
         }
+        beyond_parity(&lab, damaged);
         lab.start(damaged).unwrap();
         let next = archive(&edited(&model, 2, 2));
         fs::write(lab.mount("skarv").join("hull.3mf"), &next).unwrap();

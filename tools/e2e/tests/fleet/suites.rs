@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use hawser_e2e::{converge, fleet_of, privileged, sh};
+use hawser_e2e::{converge, fleet_of, privileged, sh, sh_while_it_works};
 
 /// The start of a script that finds the suites, and their settings in `$settings`.
 fn with_tools() -> String {
@@ -18,9 +18,9 @@ fn fsx_passes_100_000_operations() {
     }
     let (tools, lab) = (with_tools(), fleet_of(&["bergen", "skarv"]));
     let logs = lab.dir().display();
-    sh(
+    sh_while_it_works(
         lab.mount("skarv"),
-        &format!(r#"{tools}; fsx -f "$settings/fsx.toml" -N 100000 -S 1 -P '{logs}' file"#),
+        &format!(r#"{tools}; exec fsx -f "$settings/fsx.toml" -N 100000 -S 1 -P '{logs}' file"#),
     );
     converge(&lab);
 }

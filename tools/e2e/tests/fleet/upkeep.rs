@@ -5,7 +5,9 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use hawser_e2e::{Lab, Site, Topology, converge, eventually, fleet, noise, privileged, seal, sh};
+use hawser_e2e::{
+    Lab, Site, Topology, beyond_parity, converge, eventually, fleet, noise, privileged, seal, sh,
+};
 
 const MIB: usize = 1 << 20;
 
@@ -43,6 +45,7 @@ fn rot(lab: &Lab, node: &str, seed: u64) {
             flip(&pack, at as u64);
         }
     }
+    beyond_parity(lab, node);
 }
 
 #[track_caller]

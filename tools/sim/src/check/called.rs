@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use hawser_model::{Body, Content, Seen, SiteId, Time};
-use hawser_tree::{At, Call, CallError, Ino, RenameMode};
+use hawser_tree::{At, Call, CallError, Companion, Ino, LogNote, RenameMode};
 
 use crate::history::User;
 use crate::shown::{Node, Tree};
@@ -269,7 +269,15 @@ impl Called<'_> {
             .filter(|it| it.item.ino != gone.item.ino && !it.item.body.is_directory());
         // The original may itself be a copy of another name.
         let has_name = |file: &Node| name_of(file).is_some_and(|it| mark(&it) == name);
-        let is_copy_of_it = |file: &Node| original(file).is_some_and(|it| it == name);
+        // The log of another version of a database is no alternative. A rival log of the same version is one.
+        let database =
+            Companion::of_log(&at.name).and_then(|(_, name)| self.before.holder(&At { name, ..*at }));
+        let is_foreign_log = |Node { item, .. }: &Node| {
+            LogNote::on(&item.body, &item.attrs)
+                .is_some_and(|note| !database.is_some_and(|it| note.names(&it.item.body)))
+        };
+        let is_copy_of_it =
+            |file: &Node| original(file).is_some_and(|it| it == name) && !is_foreign_log(file);
         files.filter(|file| has_name(file) || is_copy_of_it(file)).min_by_key(|file| !has_name(file))
     }
 

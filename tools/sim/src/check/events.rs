@@ -41,7 +41,7 @@ pub fn announced(before: &Tree, after: &Tree, events: &[Event]) -> Checked {
         ensure!(
             same || events.contains(&Event::Inode(was.ino)),
             Events,
-            "no event for {} in {events:?}",
+            "no event for {} in {events:?}, which was {was:?} and is {is:?}",
             old.path
         );
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use hawser_model::{Action, Entry, EntryId, Place, Seen};
 use hawser_rules::Position;
-use hawser_tree::{View, Want};
+use hawser_tree::{LogNote, View, Want};
 
 use super::logs::version_made;
 use super::{Checked, Promise::LateBytes, ensure};
@@ -66,7 +66,12 @@ pub fn names_outlast_adoption(before: &Tree, after: &Tree, view: &View) -> Check
         // A number can pass to another member of a merged directory, while the file stays in its own.
         let is_its_own = |dir: &&Node| dir.members.iter().any(|seen| seen.object == node.item.place.parent);
         let (id, place) = (node.item.seen.object, Place { name: at.name.clone(), ..node.item.place });
+        // A log must leave with its database.
+        let is_kept_away = |Node { item, .. }: &Node| {
+            item.seen == node.item.seen && item.is_copy && LogNote::on(&item.body, &item.attrs).is_some()
+        };
         let is_early = after.node(at.dir).filter(is_its_own).is_some()
+            && !after.node(node.item.ino).is_some_and(is_kept_away)
             && view
                 .wants_of(id)
                 .iter()

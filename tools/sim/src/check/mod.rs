@@ -16,6 +16,7 @@ pub mod saves;
 mod stale;
 pub mod superseded;
 mod unread;
+pub mod waits;
 
 use std::fmt;
 

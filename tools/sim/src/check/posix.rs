@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use hawser_model::{AttrChange, Attrs, Body, Kind, Time};
-use hawser_tree::{At, Call, CallError, Ino, RenameMode};
+use hawser_tree::{At, Call, CallError, Companion, Ino, LOG_OF_XATTR, LogNote, RenameMode};
 
 use super::called::Called;
 use super::{Checked, Promise::Posix, ensure};
@@ -29,6 +29,7 @@ impl Called<'_> {
         let (mut expected, mut shown) = (inodes(self.before), inodes(self.after));
         self.undo_passing_over(&mut shown)?;
         let verdict = self.model(&mut expected);
+        self.allow_for_pairing(&mut expected, &shown);
         ensure!(
             verdict == self.result.map(drop),
             Posix,
@@ -53,6 +54,7 @@ impl Called<'_> {
             }
         } else if let Ok(Some(written)) = self.result {
             self.allow_for_stale_editor(written, &mut expected, &shown)?;
+            self.allow_for_displaced_logs(&mut expected, &shown);
         } else {
             self.allow_for_removed_version(&mut expected, &shown);
         }
@@ -62,6 +64,38 @@ impl Called<'_> {
         }
         compare(&expected, &shown)
             .map_err(|fault| Posix.broken(format!("{call:?} turns {before} into {after}: {fault}")))
+    }
+
+    /// The call that names a log's version may thereby move it there. The reference says where that is.
+    fn allow_for_pairing(&self, expected: &mut Inodes, shown: &Inodes) {
+        if let Call::SetAttrs { ino, changes, .. } = self.call
+            && changes.iter().filter_map(AttrChange::xattr).any(|(name, _)| name == LOG_OF_XATTR)
+            && let Some((expected, shown)) = expected.get_mut(ino).zip(shown.get(ino))
+        {
+            expected.at = shown.at.clone();
+        }
+    }
+
+    /// A database that a stale editor has displaced takes along the logs that name it.
+    fn allow_for_displaced_logs(&self, expected: &mut Inodes, shown: &Inodes) {
+        for (ino, log) in expected {
+            let Some((was, is)) = self.before.node(*ino).zip(self.after.node(*ino)) else { continue };
+            let database = |tree: &Tree, log: &Node| {
+                let at = log.at.as_ref()?;
+                let (kind, name) = Companion::of_log(&at.name)?;
+                Some((kind, at.dir, tree.holder(&At { name, ..*at })?.item.clone()))
+            };
+            if let Some((kind, dir, old)) = database(self.before, was)
+                && let Some((same_kind, same_dir, copy)) = database(self.after, is)
+                && (kind, dir, &old.body) == (same_kind, same_dir, &copy.body)
+                && copy.is_copy
+                && log.at == was.at
+                && self.before.holder(is.at.as_ref().expect("it has a database")).is_none()
+                && LogNote::on(&was.item.body, &was.item.attrs).is_some_and(|note| note.names(&old.body))
+            {
+                log.at = shown.get(ino).and_then(|it| it.at.clone());
+            }
+        }
     }
 
     /// The file that an append has passed over must stay, under a new number. The model knows it by the old one.
@@ -120,6 +154,7 @@ impl Called<'_> {
                         AttrChange::Uid(uid) => inode.attrs.uid = uid,
                         AttrChange::Gid(gid) => inode.attrs.gid = gid,
                         AttrChange::Mtime(time) => inode.mtime = inode.mtime.and(Some(time)),
+                        AttrChange::Xattr { name, .. } if name == LOG_OF_XATTR => {}
                         AttrChange::Xattr { name, value: Some(value) } => {
                             drop(inode.attrs.xattrs.insert(name, value))
                         }
@@ -234,6 +269,9 @@ fn inodes(tree: &Tree) -> Inodes {
 impl Inode {
     pub fn of(Node { at, item, .. }: &Node) -> Self {
         let mtime = (!item.body.is_directory()).then_some(item.mtime);
-        Self { at: at.clone(), body: item.body.clone(), attrs: item.attrs.clone(), mtime }
+        // No program can see a log's note.
+        let mut attrs = item.attrs.clone();
+        attrs.xattrs.remove(LOG_OF_XATTR);
+        Self { at: at.clone(), body: item.body.clone(), attrs, mtime }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use hawser_model::{Attrs, Body, Name, ObjectId, Place, Seen, SiteId, Time};
-use hawser_tree::{Conflict, Digest, View};
+use hawser_tree::{At, Conflict, Digest, View};
 
 use super::logs::Archive;
 use super::{Checked, Promise, ensure};
@@ -25,9 +25,17 @@ pub fn equals_reference(view: &View, tree: &Tree, expected: &BTreeMap<Seen, Thin
         let thing =
             thing.ok_or_else(|| Promise::Reference.broken(format!("{path} should not be in {tree}")))?;
         let parent = node.at.as_ref().and_then(|at| tree.node(at.dir)).map(|parent| parent.item.seen);
+        let mut expected_records = thing.records.clone();
         let named = node.at.as_ref().is_none_or(|at| match &thing.name {
             Naming::Holds(name) => at.name == *name,
             Naming::CopyOf(wanted, deed) => is_copy_name(view, &at.name, wanted, deed),
+            Naming::LogOf(wanted, deed, copy, kind) => match name_beside(tree, node, wanted, *copy) {
+                Some(name) => at.name == name,
+                None => {
+                    expected_records.insert((*kind, deed.site));
+                    is_copy_name(view, &at.name, wanted, deed)
+                }
+            },
         });
         ensure!(
             parent == thing.parent && named,
@@ -46,8 +54,12 @@ pub fn equals_reference(view: &View, tree: &Tree, expected: &BTreeMap<Seen, Thin
             node.at.as_ref().is_some_and(|at| (at.dir, Some(&at.name)) == (it.dir, it.path.last()))
         };
         let shared = missing.iter().filter(is_here).map(|it| (it.kind, it.site));
-        listed.extend(shared.filter(|record| thing.records.contains(record)));
-        ensure!(listed == thing.records, Promise::Records, "{path} has {listed:?}, not {:?}", thing.records);
+        listed.extend(shared.filter(|record| expected_records.contains(record)));
+        ensure!(
+            listed == expected_records,
+            Promise::Records,
+            "{path} has {listed:?}, not {expected_records:?}"
+        );
         ensure!(
             listed.is_empty() || view.has_conflict(item.ino),
             Promise::Records,
@@ -57,7 +69,7 @@ pub fn equals_reference(view: &View, tree: &Tree, expected: &BTreeMap<Seen, Thin
     if let Some((_, missing)) =
         expected.iter().find(|(seen, _)| tree.nodes().all(|node| node.item.seen != **seen))
     {
-        let (Naming::Holds(name) | Naming::CopyOf(name, _)) = &missing.name;
+        let (Naming::Holds(name) | Naming::CopyOf(name, _) | Naming::LogOf(name, ..)) = &missing.name;
         return Err(
             Promise::Reference.broken(format!("{name}{} is missing from {tree}", describe(&missing.body)))
         );
@@ -69,6 +81,15 @@ pub fn equals_reference(view: &View, tree: &Tree, expected: &BTreeMap<Seen, Thin
         "{counted} things are counted, and the root leads to {reached}"
     );
     Ok(())
+}
+
+/// The name beside the conflict `copy` for a `log` that wants the name `wanted`, unless another file has that.
+fn name_beside(tree: &Tree, log: &Node, wanted: &Name, copy: Seen) -> Option<Name> {
+    let at = tree.nodes().find(|it| it.item.seen == copy)?.at.as_ref()?;
+    let suffix = if wanted.as_bytes().ends_with(b"-wal") { "-wal" } else { "-journal" };
+    let name = Name::new(format!("{}{suffix}", at.name)).ok()?;
+    let holder = tree.holder(&At { name: name.clone(), ..*at });
+    holder.is_none_or(|it| it.item.ino == log.item.ino).then_some(name)
 }
 
 /// A site takes for missing just what the reference does. Each such version has a record until somebody closes it,

@@ -125,6 +125,24 @@ pub(super) const PACKING: [(u32, Draw<Vec<Act>>); 3] = [
 pub(super) const TRICKLING: [(u32, Draw<Step>); 2] =
     [(20, |g, _, s| Step::Fetch(s, g.peer(s), g.rng.random())), (20, |_, _, s| Step::Land(s))];
 
+/// What users also do in the seeds with logs: copy in a database and its log in either order, or only one of them, or recover it.
+pub(super) const COPYING_DATABASES: [(u32, Draw<Vec<Act>>); 2] = [
+    (80, |g, w, s| {
+        let (name, suffix) = *[("a", "-journal"), ("f.dwg", "-wal")].choose(&mut g.rng).expect("not empty");
+        let folder = if g.rng.random_ratio(1, 4) { g.directory(w, s) } else { String::new() };
+        let database = join(&folder, name);
+        let mut files = [(database.clone() + suffix, g.text()), (database, g.text() + "#")];
+        files.shuffle(&mut g.rng);
+        let copied = files.into_iter().skip(g.rng.random_ratio(1, 4).into());
+        copied.flat_map(|(path, text)| [Act::Write(path.clone(), text), Act::Pair(path)]).collect()
+    }),
+    (15, |g, w, s| {
+        let database = g.contested(w, s);
+        let logs = ["-journal", "-wal"].map(|suffix| Act::Unlink(database.clone() + suffix));
+        [Act::Write(database, g.text() + "#")].into_iter().chain(logs).collect()
+    }),
+];
+
 /// What also happens in the seeds in which groups share folders.
 pub(super) const SHARING: [(u32, Draw<Step>); 1] = [(12, |g, w, s| g.plan_same_folder(w, s))];
 

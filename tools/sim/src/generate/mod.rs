@@ -42,6 +42,9 @@ pub const UNIT_SEEDS: std::ops::Range<u64> = 1 << 53..1 << 54;
 /// In these seeds the fleet has yet to raise its level from that of release 0.2.
 pub const UPGRADE_SEEDS: std::ops::Range<u64> = 1 << 54..1 << 55;
 
+/// In these seeds users copy databases in with their logs.
+pub const LOG_SEEDS: std::ops::Range<u64> = 1 << 55..1 << 56;
+
 /// In these seeds sites choose hubs.
 pub const HUB_SEEDS: std::ops::Range<u64> = 1 << 41..1 << 42;
 
@@ -162,6 +165,11 @@ impl Generator {
             let names = units.into_iter().filter(|_| generator.rng.random()).flatten();
             generator.names.extend(Vec::from_iter(names.map(|name| name.to_string())));
             generator.work.extend(mixes::PACKING);
+            generator.weather.extend(mixes::HASTE.into_iter().chain(mixes::TRICKLING));
+        }
+        if LOG_SEEDS.contains(&seed) {
+            generator.names.extend(["a-journal", "f.dwg", "f.dwg-wal"].map(String::from));
+            generator.work.extend(mixes::COPYING_DATABASES);
             generator.weather.extend(mixes::HASTE.into_iter().chain(mixes::TRICKLING));
         }
         if UPGRADE_SEEDS.contains(&seed) {

@@ -6,6 +6,7 @@
 //! | | The entries that it names |
 //! | One that removes a directory | Its origin's earlier ones that touch a name in that |
 //! | One that moves or removes, is in a unit, or names versions | Each version that it makes, moves or names, unless it removes that |
+//! | One in a unit | A lock on a name that such an entry changes, if the site says so. See [`crate::check::waits`] |
 //!
 //! A file that an entry both makes and removes does not count for the last row. A version need no longer be waited for if it is forgotten, or if it or a later one is here, was deleted, or is missing.
 //! The entry that made or deleted that one must not be waiting itself. As few entries wait as these rules allow, and one
@@ -78,12 +79,14 @@ impl Reference {
         rules: NameRules,
         waiting: &[&Entry],
         is_here: impl Fn(Seen) -> bool,
+        awaits_lock: impl Fn(&Entry) -> bool,
     ) -> BTreeSet<EntryId> {
         let mut held: Vec<&Entry> = Vec::new();
         loop {
             let is_admitted = |deed: Deed| held.iter().all(|entry| entry.id != deed.entry);
             let must_wait = |entry: &&&Entry| {
                 held.iter().any(|earlier| follows(rules, entry, earlier))
+                    || entry.after().is_some_and(|it| !it.units.is_empty()) && awaits_lock(entry)
                     || needs(entry).into_iter().any(|seen| !self.is_there(seen, &is_here, is_admitted))
             };
             match waiting.iter().filter(|entry| !held.contains(entry)).find(must_wait) {

@@ -6,6 +6,7 @@
 
 mod admit;
 mod forget;
+mod logs;
 mod rules;
 mod show;
 
@@ -17,6 +18,7 @@ use hawser_model::{
 };
 use hawser_tree::ConflictKind;
 
+pub use logs::database_of;
 pub use rules::Rule;
 pub use show::{Naming, Thing};
 
@@ -102,6 +104,8 @@ struct Version {
     is_disclaimed: bool,
     /// It merges only with what was saved at the same time.
     apart: bool,
+    /// Or with the same part of a shapefile that has this hash too.
+    layer: Option<[u8; 16]>,
     dismissed_by: Option<Deed>,
     /// It was dismissed by a save, and not by a delete.
     absorbed: bool,
@@ -109,6 +113,8 @@ struct Version {
     outlived: bool,
     forgotten: bool,
     bytes: Bytes,
+    /// Its bytes were let go because it was deleted, and have not been stored since.
+    is_given_up: bool,
     unread: Option<Unread>,
 }
 
@@ -358,10 +364,12 @@ impl Reference {
                 claims: false,
                 is_disclaimed: false,
                 apart: false,
+                layer: None,
                 dismissed_by: None,
                 absorbed: false,
                 outlived: false,
                 forgotten: false,
+                is_given_up: false,
                 unread: None,
                 bytes: if made.ashore || body.bytes_apart().is_none() {
                     Bytes::Stored

@@ -5,7 +5,7 @@ use hawser_model::{
 };
 use hawser_tree::ConflictKind::{self, *};
 
-use super::{Bytes, Deed, Reference, Unread};
+use super::{Bytes, Deed, Reference, Unread, Version};
 
 macro_rules! rules {
     ($($rule:ident => $name:literal,)+) => {
@@ -191,9 +191,10 @@ impl Reference {
                 self.lines[index].note(ChangeReplace, deed);
                 Rule::SetAsideMetChange
             }
-            Action::Guard { place, since, passage } => {
+            Action::Guard { place, since, passage, is_open } => {
                 let made = &self.versions[&seen.version];
-                let only_moves_a_file = !made.body.is_directory() && made.made.lamport != deed.lamport;
+                let only_moves_a_file =
+                    !made.body.is_directory() && !is_open && made.made.lamport != deed.lamport;
                 let could_reach = passage.covers(&line.relied_on)
                     && line.journeys.last().is_none_or(|(_, last)| passage.covers(&last.entered));
                 if only_moves_a_file && (line.place.parent == place.parent || !could_reach) {
@@ -230,24 +231,22 @@ impl Reference {
                 }
                 self.set_attrs(index, *seen, attrs.uid, changes, deed)
             }
-            Action::SetAccess(change) if !is_known => {
-                self.set_attrs(index, *seen, attrs.uid, &change.changes, deed)
-            }
             Action::SetAccess(change) => {
-                self.meet_replacement(index, seen.version, deed);
-                self.set_attrs(
-                    index,
-                    *seen,
-                    attrs.uid,
-                    &change.changes_for(&attrs, deed.uid, line.assumed_owner),
-                    deed,
-                )
+                let mut changes = change.changes.clone();
+                if is_known {
+                    self.meet_replacement(index, seen.version, deed);
+                    changes = change.changes_for(&attrs, deed.uid, line.assumed_owner);
+                }
+                if self.lines_of(seen.object).any(|it| self.lines[it].withheld.is_some()) {
+                    changes.extend(change.limit_for_new_group());
+                }
+                self.set_attrs(index, *seen, attrs.uid, &changes, deed)
             }
             Action::ReplaceAttrs(new) => {
                 self.set_attrs(index, *seen, attrs.uid, &attrs.changes_to(new), deed)
             }
             Action::Create { .. } | Action::After(_) => unreachable!("dealt with before"),
-            Action::Stored | Action::Dropped | Action::Missing | Action::Absent(_) => {
+            Action::Stored | Action::Dropped | Action::Missing | Action::Lapsed | Action::Absent(_) => {
                 self.hear_of_bytes(seen.version, line.head == seen.version, action, deed)
             }
             Action::Conceal(_) | Action::Confine(_) => Rule::Conceal,
@@ -267,7 +266,11 @@ impl Reference {
                 Rule::Create
             }
             // It changes nothing that is shown.
-            Action::Heir(_) | Action::RestoredAs(_) => Rule::Create,
+            Action::Heir(_)
+            | Action::RestoredAs(_)
+            | Action::WrittenBy { .. }
+            | Action::RepeatOf(_)
+            | Action::Lapse(_) => Rule::Create,
             Action::Forget => self.forget(*seen),
             Action::Lack { .. } => Rule::Lack,
             Action::OnFork(_) => Rule::OnFork,
@@ -301,6 +304,7 @@ impl Reference {
                 self.set_attrs(index, *seen, attrs.uid, &Privileges::removal(), deed);
                 if let Some(version) = self.versions.get_mut(&seen.version).filter(|_| is_known) {
                     version.attrs = attrs;
+                    version.attrs.apply_all(meant.limit_for(&version.attrs).as_slice());
                     let is_own = (version.made.site, version.made.lamport) == (deed.site, deed.lamport);
                     if line.head == seen.version && is_own {
                         withheld.give_back(meant, &mut version.attrs);
@@ -315,6 +319,10 @@ impl Reference {
                 }
                 Rule::Claim
             }
+            Action::InLayer(layer) => {
+                self.versions.get_mut(&seen.version).expect("found above").layer = Some(*layer);
+                Rule::ClaimApart
+            }
             Action::Claim { apart } => {
                 let version = self.versions.get_mut(&seen.version).expect("found above");
                 (version.claims, version.apart) = (true, *apart);
@@ -325,12 +333,14 @@ impl Reference {
 
     /// None of these changes what a version is or where, only what is known of its bytes.
     fn hear_of_bytes(&mut self, version: VersionId, is_head: bool, action: &Action, deed: Deed) -> Rule {
-        let bytes = &mut self.versions.get_mut(&version).expect("it was made").bytes;
+        let Version { bytes, is_given_up, .. } = self.versions.get_mut(&version).expect("it was made");
+        *is_given_up =
+            matches!(action, Action::Dropped | Action::Lapsed) || *is_given_up && *action != Action::Stored;
         let (now, rule) = match (action, *bytes) {
             (Action::Stored, Bytes::Missing | Bytes::Noticed) => (Bytes::Stored, Rule::Found),
             (Action::Stored, _) => (Bytes::Stored, Rule::Stored),
-            (Action::Missing, Bytes::Stored) => (Bytes::Expected, Rule::Missing),
-            (Action::Missing, was) => (was, Rule::Missing),
+            (Action::Missing | Action::Lapsed, Bytes::Stored) => (Bytes::Expected, Rule::Missing),
+            (Action::Missing | Action::Lapsed, was) => (was, Rule::Missing),
             (Action::Dropped, Bytes::Stored) if is_head && deed.ashore => (Bytes::Expected, Rule::Dropped),
             (Action::Dropped, was) => (was, Rule::Dropped),
             (Action::Absent(Absence::Everywhere), Bytes::Expected) if is_head => {

@@ -1,12 +1,14 @@
 //! What a site shows of the replicated tree, given which versions' bytes it has.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
 use hawser_model::{
-    Attrs, Body, MEMBER_XATTR, Name, NameRules, ObjectId, Seen, SiteId, Time, VersionId, codec,
+    Attrs, Body, MEMBER_XATTR, Name, NameRules, ObjectId, Place, Seen, SiteId, Time, VersionId, codec,
 };
 use hawser_tree::ConflictKind::{self, *};
 
+use super::logs::{NOTE, Standing, database_of};
 use super::{Deed, Line, Reference};
 
 /// What one name stands for.
@@ -31,6 +33,8 @@ pub enum Naming {
     Holds(Name),
     /// It is a conflict copy of this name, and this operation last saved it or put it there.
     CopyOf(Name, Deed),
+    /// Likewise, but it is the log of this conflict copy, and lies beside that if it can. If not, it has a record of this kind.
+    LogOf(Name, Deed, Seen, ConflictKind),
 }
 
 /// Whether a directory's owner is known to be in a group whose members may do all that the owner may.
@@ -44,22 +48,46 @@ fn owning_adds_nothing(attrs: &Attrs) -> bool {
 
 impl Reference {
     /// Every shown thing, by the version of the first of its members.
-    pub fn show(&self, rules: NameRules, is_here: impl Fn(Seen) -> bool) -> BTreeMap<Seen, Thing> {
-        let shown = self.shown_versions(is_here);
+    ///
+    /// Only a version whose bytes the primary has given up may be withdrawn from its place. `CommitIsFinal` says when it must be.
+    pub fn show(
+        &self,
+        rules: NameRules,
+        is_here: impl Fn(Seen) -> bool,
+        was_shown: impl Fn(Seen) -> bool,
+        is_withdrawn: impl Fn(Seen, &Place) -> bool,
+    ) -> BTreeMap<Seen, Thing> {
+        let is_left_out =
+            |id| self.versions[&id].is_given_up && is_withdrawn(self.seen(id), &self.line(id).place);
+        let shown = self.shown_versions(is_here, was_shown, is_left_out);
         let root = ObjectId::ROOT.0;
         let mut things = BTreeMap::new();
-        let mut unlisted = vec![(None, vec![root], true)];
-        while let Some((parent, members, holds)) = unlisted.pop() {
+        let mut unlisted = vec![(None, vec![root], true, Standing::Unknown)];
+        while let Some((parent, members, holds, standing)) = unlisted.pop() {
             let seen = self.seen(members[0]);
-            things.insert(seen, self.thing(parent, &members, holds));
+            things.insert(seen, self.thing(parent, &members, holds, standing));
 
             let mut places = BTreeMap::<_, Vec<VersionId>>::new();
             for &child in shown.iter().filter(|child| members.contains(&self.line(**child).place.parent.0)) {
                 places.entry(rules.key(self.line(child).place.name.as_bytes())).or_default().push(child);
             }
-            for rivals in places.into_values() {
-                let merged = self.merge(rivals).into_iter().enumerate();
-                unlisted.extend(merged.map(|(rank, members)| (Some(seen), members, rank == 0)));
+            // A log's place depends on its database's.
+            let (mut places, mut placed) = (Vec::from_iter(places.into_values()), Vec::new());
+            let name = |id: &VersionId| Some(self.line(*id).place.name.clone());
+            places.sort_by_key(|all| all.iter().map(|id| successors(name(id), database_of).count()).max());
+            for rivals in places {
+                let judge = |members: Vec<VersionId>| (self.standing(rules, &members, &placed), members);
+                let mut merged = Vec::from_iter(self.merge(rivals).into_iter().map(judge));
+                merged.sort_by_key(|(it, members)| {
+                    let line = self.line(members[0]);
+                    let yields = line.yielded == Some(line.arrival.order);
+                    (yields || !self.versions[&members[0]].body.is_directory(), it.rank())
+                });
+                for (rank, (standing, members)) in merged.into_iter().enumerate() {
+                    let holds = rank == 0 && !standing.is_away();
+                    placed.push((members[0], holds));
+                    unlisted.push((Some(seen), members, holds, standing));
+                }
             }
         }
         let reached: usize = things.values().map(|thing| thing.members).sum();
@@ -69,7 +97,12 @@ impl Reference {
 
     /// A version is shown if its bytes are here, it is not dismissed, and nothing made from it is here
     /// or dismissed. One whose entry is held is not here. A dismissed directory is shown while something in it is.
-    fn shown_versions(&self, is_here: impl Fn(Seen) -> bool) -> BTreeSet<VersionId> {
+    fn shown_versions(
+        &self,
+        is_here: impl Fn(Seen) -> bool,
+        was_shown: impl Fn(Seen) -> bool,
+        is_left_out: impl Fn(VersionId) -> bool,
+    ) -> BTreeSet<VersionId> {
         let here = |id: &VersionId| {
             let version = &self.versions[id];
             let is_admitted = version.body.is_directory() || !self.held.contains(&version.made.entry);
@@ -77,11 +110,14 @@ impl Reference {
         };
         let mut shown: BTreeSet<VersionId> = self.versions.keys().copied().filter(here).collect();
         for (id, version) in &self.versions {
-            if version.dismissed_by.is_some() || here(id) {
+            // One that a lasting record keeps is not shown again when what had replaced it here is forgotten.
+            let had_replaced = version.forgotten && was_shown(self.seen(*id));
+            if version.dismissed_by.is_some() || here(id) || had_replaced {
                 let hidden = self.ancestry(*id).skip(usize::from(version.dismissed_by.is_none()));
                 hidden.for_each(|id| _ = shown.remove(&id));
             }
         }
+        shown.retain(|id| !is_left_out(*id));
         let above = shown.iter().flat_map(|id| self.ancestors(self.line(*id).place.parent));
         let above: Vec<VersionId> = above.map(|directory| directory.head).collect();
         shown.extend(above);
@@ -106,12 +142,12 @@ impl Reference {
         });
         let looks = |id: VersionId| {
             let Attrs { mode, gid, xattrs, .. } = &self.versions[&id].attrs;
-            let is_list = |name: &[u8]| !name.starts_with(b"user.") && name != MEMBER_XATTR;
+            let is_list = |name: &[u8]| !name.starts_with(b"user.") && ![MEMBER_XATTR, NOTE].contains(&name);
             let acls: Vec<_> = xattrs.iter().filter(|(name, _)| is_list(name)).collect();
             let version = &self.versions[&id];
             (
                 &version.body,
-                version.apart.then_some((version.made.lamport, version.made.site)),
+                version.layer.ok_or(version.apart.then_some((version.made.lamport, version.made.site))),
                 mode,
                 gid,
                 acls,
@@ -133,20 +169,23 @@ impl Reference {
         things
     }
 
-    fn thing(&self, parent: Option<Seen>, members: &[VersionId], holds: bool) -> Thing {
+    fn thing(&self, parent: Option<Seen>, members: &[VersionId], holds: bool, standing: Standing) -> Thing {
         let (first, line, version) = (members[0], self.line(members[0]), &self.versions[&members[0]]);
         let mut forks = self.lines_of(line.object).skip(1);
         let forked = forks.any(|fork| fork == version.line || self.deleter(&self.lines[fork]).is_none());
         let clash = if forked { EditEdit } else { SameName };
         let label = if version.made.lamport > line.arrival.lamport { version.made } else { line.arrival };
-        let mut records = BTreeSet::from_iter((!holds).then_some((clash, label.site)));
+        let is_listed = !holds && !matches!(standing, Standing::Follows(_));
+        let mut records = BTreeSet::from_iter(is_listed.then_some((clash, label.site)));
         for &member in members {
             let line = self.line(member);
             let kept = self.deleter(line).map(|deleter| (DirectoryKept, deleter.site));
             let is_news = |(kind, _): &_| *kind != DirectoryKept || !line.object.is_shown_on_demand();
             records.extend(line.records.keys().copied().chain(kept).filter(is_news));
             records.extend(line.losses.iter().map(|(site, _)| (LostSave, *site)));
-            records.extend(line.pinned_from.as_ref().map(|_| (clash, self.versions[&member].made.site)));
+            // A log that has been pinned with its database is a part of that one's conflict.
+            let pin = line.pinned_from.as_ref().filter(|_| standing == Standing::Unknown);
+            records.extend(pin.map(|_| (clash, self.versions[&member].made.site)));
         }
         let (name, mut attrs) = (line.place.name.clone(), version.attrs.clone());
         let mut dissenter = None;
@@ -168,7 +207,11 @@ impl Reference {
         attrs.xattrs.remove(MEMBER_XATTR);
         Thing {
             parent,
-            name: if holds { Naming::Holds(name) } else { Naming::CopyOf(name, label) },
+            name: match standing {
+                _ if holds => Naming::Holds(name),
+                Standing::Follows(copy) => Naming::LogOf(name, label, self.seen(copy), clash),
+                _ => Naming::CopyOf(name, label),
+            },
             body: version.body.clone(),
             mtime: line
                 .late_touch
@@ -182,7 +225,7 @@ impl Reference {
         }
     }
 
-    fn line(&self, version: VersionId) -> &Line {
+    pub(super) fn line(&self, version: VersionId) -> &Line {
         &self.lines[self.versions[&version].line]
     }
 

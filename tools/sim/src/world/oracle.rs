@@ -9,10 +9,10 @@ use hawser_tree::View;
 use hawser_tree::storage::{Rows, Txn};
 
 use super::World;
-use super::site::Site;
+use super::site::{Disk, Site};
 use super::users::clearing_up;
 use crate::check::finality::{Committed, Standing};
-use crate::check::logs::{Held, version_made};
+use crate::check::logs::version_made;
 use crate::check::{Checked, Promise, ensure, posix, replica};
 use crate::history::SiteIndex;
 use crate::reference::{Naming, Reference, Thing};
@@ -23,9 +23,12 @@ impl World {
     /// That in turn must be what is shown now, unless a draft hides what another site did. Nor does it
     /// know of forgotten versions that are still shown, so on the copy their successors land, nor of locks, so those end.
     pub(super) fn watch_replica(&mut self, index: SiteIndex, now: Time) -> Checked {
+        let Site { disk, shown, .. } = &mut self.sites[index];
+        disk.ever_shown.extend(shown.nodes().flat_map(|node| &node.members));
         let site = &self.sites[index];
         let drafts = self.view(index).drafts();
-        let is_frozen = self.view(index).totals().frozen > 0;
+        let awaits_lock = self.view(index).locks_awaited().next().is_some();
+        let is_frozen = self.view(index).totals().frozen > 0 || awaits_lock;
         let (rows, forks) = site.let_all_through(now);
         let mut here = Cow::Borrowed(&site.disk.here);
         if !forks.is_empty() {
@@ -43,10 +46,10 @@ impl World {
             (!drafts.is_empty() || !forks.is_empty() || is_frozen).then(|| Tree::read(&view)).transpose()?;
         let tree = resealed.as_ref().unwrap_or(&site.shown);
         let mut waiting = Cow::Borrowed(&site.disk.waiting);
-        if !forks.is_empty() {
-            waiting = Cow::Owned(self.still_waiting(index, &here));
+        if !forks.is_empty() || awaits_lock {
+            waiting = Cow::Owned(self.still_waiting(index, &view, &here));
         }
-        let (reference, expected) = self.reference(&rows, &site.disk.held, &here, &waiting);
+        let (reference, expected) = self.reference(&rows, &site.disk, &here, &waiting);
         replica::equals_reference(&view, tree, &expected)?;
         replica::misses_the_same(&view, &reference.missing())?;
         replica::has_the_same_unread(&view, tree, &reference.unread())?;
@@ -65,6 +68,8 @@ impl World {
             expected.values().any(|thing| thing.outdated),
             "shown: an older version, until bytes land",
         );
+        let withdrawals = site.disk.withdrawals.next([(&self.view(index), &site.shown), (&view, tree)]);
+        self.sites[index].disk.withdrawals = withdrawals;
         self.watch_status(index, &reference)
     }
 
@@ -95,11 +100,19 @@ impl World {
                 // One that must adopt a state cannot tell whether its old disks hold an order that has been given up.
                 let is_rejoining =
                     self.sites[index].restored && (log.may_give_way() || self.archive.may_have_forked);
+                // Nothing is taken from under a program, and below level 5 nothing is withdrawn.
+                let must_stay = |seen: &Seen| {
+                    view.level() < hawser_model::Level::WITHDRAWALS
+                        || is_frozen(seen)
+                        || view.drafts().iter().any(|draft| draft.objects.contains(&seen.object))
+                };
                 ensure!(
                     !was_committed
                         || self.archive.may_fork
                         || is_rejoining
-                        || members.iter().any(|(seen, _)| self.archive.was_revived_in_vain(*seen)),
+                        || members
+                            .iter()
+                            .any(|(seen, _)| self.archive.was_revived_in_vain(*seen) && must_stay(seen)),
                     Promise::CommitIsFinal,
                     "{path} is tentative again at site {index}"
                 );
@@ -130,7 +143,10 @@ impl World {
             .disk
             .waiting
             .extend(arrived.iter().map(|entry| entry.id).filter(|id| id.origin != origin));
-        let still = self.still_waiting(index, &self.sites[index].disk.here);
+        let still = self.still_waiting(index, &self.view(index), &self.sites[index].disk.here);
+        let Site { disk, shown, .. } = &mut self.sites[index];
+        let held = Vec::from_iter(still.iter().map(|id| self.archive.entry(*id)));
+        disk.lock_waits = disk.lock_waits.next(&View::new(&disk.rows), shown, &held);
         let were = std::mem::replace(&mut self.sites[index].disk.waiting, still);
         let (view, waiting) = (self.view(index), &self.sites[index].disk.waiting);
         for entry in were.iter().map(|id| self.archive.entry(*id)) {
@@ -172,22 +188,29 @@ impl World {
         Ok(admitted)
     }
 
-    fn still_waiting(&self, index: SiteIndex, here: &HashSet<Seen>) -> BTreeSet<EntryId> {
-        let (view, disk) = (self.view(index), &self.sites[index].disk);
+    fn still_waiting(&self, index: SiteIndex, view: &View, here: &HashSet<Seen>) -> BTreeSet<EntryId> {
+        let Site { disk, shown, .. } = &self.sites[index];
         if disk.waiting.is_empty() {
             return BTreeSet::new();
         }
         let (committed, tentative) = (self.archive.committed(&disk.held), self.archive.tentative(&disk.held));
         let waiting = Vec::from_iter(disk.waiting.iter().map(|id| self.archive.entry(*id)));
         let reference = Reference::replay(view.genesis(), committed, tentative);
-        reference.still_held(view.genesis().names, &waiting, |seen| here.contains(&seen))
+        // A log that was left here counts as its database's lock, and the end of that is noticed by the next tick.
+        let is_left = view.totals().left_databases + view.totals().overdue_looks > 0;
+        let awaits_lock = |entry: &Entry| {
+            disk.lock_waits
+                .lock_of(view, shown, entry, &waiting)
+                .is_some_and(|ino| is_left || disk.locked.contains(&ino))
+        };
+        reference.still_held(view.genesis().names, &waiting, |seen| here.contains(&seen), awaits_lock)
     }
 
     /// What all the entries in these rows come to, and what a site must show at which some are `waiting`.
     fn reference(
         &self,
         rows: &dyn Rows,
-        held: &Held,
+        Disk { held, ever_shown, withdrawals, .. }: &Disk,
         here: &HashSet<Seen>,
         waiting: &BTreeSet<EntryId>,
     ) -> (Reference, BTreeMap<Seen, Thing>) {
@@ -207,14 +230,19 @@ impl World {
         let reference = replay(&nothing, None);
         let admitted = (!waiting.is_empty()).then(|| replay(waiting, Some(&reference)));
         let is_here = |seen| here.contains(&seen) || fresh.contains(&seen);
-        let things = admitted.as_ref().unwrap_or(&reference).show(view.genesis().names, is_here);
+        let things = admitted.as_ref().unwrap_or(&reference).show(
+            view.genesis().names,
+            is_here,
+            |seen| ever_shown.contains(&seen),
+            |seen, place| withdrawals.include(&view, seen, place),
+        );
         (reference, things)
     }
 
     /// Counts the rules that decided the committed order.
     pub(super) fn tally_rules(&mut self) {
         let disk = &self.sites[self.living()[0]].disk;
-        let (reference, things) = self.reference(&disk.rows, &disk.held, &disk.here, &disk.waiting);
+        let (reference, things) = self.reference(&disk.rows, disk, &disk.here, &disk.waiting);
         reference.fired.iter().for_each(|rule| self.tally.count(rule.name()));
         for thing in things.values() {
             let directory = thing.body.is_directory();

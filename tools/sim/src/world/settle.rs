@@ -155,7 +155,10 @@ impl World {
         let records = |view: &hawser_tree::View| {
             let records = view.conflicts().into_iter();
             let mut records: Vec<_> = records
-                .map(|c| format!("{:?}", (c.kind, c.path, c.copy_path, c.wanted, c.site, c.uid, c.time)))
+                .map(|c| (view.author_of(&c), c))
+                .map(|(by, c)| {
+                    format!("{:?}", (c.kind, c.path, c.copy_path, c.wanted, c.site, c.uid, c.time, by))
+                })
                 .collect();
             records.sort();
             records

@@ -16,6 +16,7 @@ use crate::check::holds::Holds;
 use crate::check::logs::Held;
 use crate::check::replacement::{Created, Vacated};
 use crate::check::saves::Mark;
+use crate::check::waits::{LockWaits, Withdrawals};
 use crate::history::{SiteIndex, User};
 use crate::shown::Tree;
 
@@ -29,6 +30,8 @@ pub struct Disk {
     pub held: Held,
     /// The versions that were saved or landed here.
     pub here: HashSet<Seen>,
+    /// The versions that it has ever shown.
+    pub ever_shown: HashSet<Seen>,
     /// Other origins' entries that must not be shown yet.
     pub waiting: BTreeSet<EntryId>,
     pub holds: Holds,
@@ -40,6 +43,8 @@ pub struct Disk {
     /// The objects that have been in a draft ever since it was waiting for a file to be closed.
     pub kept_open: HashSet<ObjectId>,
     pub committed: Committed,
+    pub withdrawals: Withdrawals,
+    pub lock_waits: LockWaits,
     pub past: Past,
     pub vacated: Vacated,
     pub created: Created,

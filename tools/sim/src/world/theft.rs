@@ -60,8 +60,10 @@ impl World {
         let view = hawser_tree::View::new(&self.sites[primary].disk.rows);
         let commits = Vec::from_iter(self.archive.committed(&self.sites[primary].disk.held));
         let is_unasked = |entry: &&&Entry| {
-            let is_about_bytes =
-                entry.ops.iter().all(|op| matches!(op.action, Action::Stored | Action::Missing));
+            let is_about_bytes = entry
+                .ops
+                .iter()
+                .all(|op| matches!(op.action, Action::Stored | Action::Missing | Action::Lapsed));
             entry.id.origin.site == view.site() && (entry.id.origin != view.origin() || is_about_bytes)
         };
         for (at, entry) in commits.iter().enumerate().skip(first) {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use hawser_model::{Acl, AttrChange, Attrs, Body, Content, Kind, NodeId, Special, Time};
 use hawser_replica::{Command, Refusal, Reply, execute};
 use hawser_tree::{
-    Basis, Call, CallError, Conflict, Ino, Item, LastShown, Manner, NO_NODE, Plan, Remover, RenameMode,
-    Resolution, Save, View,
+    Basis, Call, CallError, Conflict, Ino, Item, LastShown, Manner, NO_NODE, Pairing, Plan, Remover,
+    RenameMode, Resolution, Save, View,
 };
 
 use super::World;
@@ -77,6 +77,7 @@ impl World {
                 &[AttrChange::Xattr { name: name.clone().into(), value: value.clone().map(Into::into) }],
             ),
             Act::Resolve(path, how) => return self.resolve(site, user, path, &Resolution::ALL[*how]),
+            Act::Pair(path) => return self.pair(site, user, path),
             Act::DismissUnread => {
                 let reviewed = self.view(site).lasting_unread().map(|it| it.version).collect();
                 return self.order(
@@ -133,6 +134,18 @@ impl World {
             for call in clearing_up(&self.view(site)) {
                 self.call(site, 0, call)?;
             }
+        }
+        Ok(())
+    }
+
+    fn pair(&mut self, site: SiteIndex, user: User, path: &Path) -> Checked {
+        let (view, Some(node)) = (self.view(site), self.shown(site).find(path)) else { return Ok(()) };
+        let plans = view.notes_to_make(&node.item, Pairing::Copied).into_iter().map(|(_, plan)| plan);
+        let free = plans.filter(|plan| !plan.unlocked.iter().any(|it| view.is_locked(*it)));
+        let Some(call) = free.flat_map(|plan| plan.calls).next() else { return Ok(()) };
+        if self.privacy.lets_call(self.shown(site), user, &call) {
+            self.tally.count("call: a log names its version");
+            self.call(site, user, call)?;
         }
         Ok(())
     }
@@ -253,7 +266,7 @@ impl World {
         let in_place_of = own_side.is_some().then_some(opened.ino);
         let file = own_side.unwrap_or(opened);
         let Body::File(base) = file.body else { return Ok(()) };
-        let whole = String::from_utf8_lossy(&base.id.0[..base.size as usize]).into_owned() + text;
+        let whole = String::from_utf8_lossy(&base.id.0).trim_end_matches('\0').to_owned() + text;
         let content = content(&whole[whole.len().saturating_sub(base.id.0.len())..]);
         let save = Save {
             built_on: Some(base),

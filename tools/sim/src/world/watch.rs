@@ -75,7 +75,12 @@ impl World {
         let regime = started.then(|| self.view(index).regime());
         let counted = |view: View| (view.totals().conflict_changes, view.count_conflicts());
         let conflicts = started.then(|| counted(self.view(index)));
-        let listed = matches!(command, Command::Reclaim { .. }).then(|| self.view(index).conflicts());
+        let credited = |view: View| {
+            let author =
+                |it: &_| (view.level() >= hawser_model::Level::NAMED_WRITERS).then(|| view.author_of(it));
+            Vec::from_iter(view.conflicts().into_iter().map(|it| (author(&it), it)))
+        };
+        let listed = matches!(command, Command::Reclaim { .. }).then(|| credited(self.view(index)));
         let is_reviewed = |seen: &Seen| self.view(index).unread_record(*seen).is_some_and(|it| !it.is_open);
         let members = self.shown(index).nodes().flat_map(|node| &node.members).copied();
         let reviewed =
@@ -126,7 +131,7 @@ impl World {
                 "the conflicts changed unannounced"
             );
         }
-        if let Some((were, are)) = listed.map(|were| (were, self.view(index).conflicts())) {
+        if let Some((were, are)) = listed.map(|were| (were, credited(self.view(index)))) {
             ensure!(were == are, Promise::Records, "forgetting has changed {were:?} to {are:?}");
         }
         let after = Tree::read(&self.view(index))?;

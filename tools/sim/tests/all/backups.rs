@@ -213,6 +213,14 @@ fn a_new_file_that_is_sealed_twice_follows_its_renames() {
 }
 
 #[test]
+fn and_a_delete_after_those_unless_some_deleter_has_seen_both() {
+    let renamed = || repeated(SKARV, &[write("f", "new")], &[mv("f", "g")]).meet(TERNE, BERGEN);
+    renamed().at(TERNE, &[rm("g")]).meet(TERNE, SKARV).settle().ends_with(&["a=old"], &[]);
+    let story = renamed().meet(BERGEN, LUNDE).at(LUNDE, &[rm("g")]).at(TERNE, &[rm("g")]);
+    story.meet(TERNE, SKARV).shows(SKARV, &["a=old"]).settle().shows(BERGEN, &["a=old", "f=new"]);
+}
+
+#[test]
 fn a_repeat_is_not_taken_back_for_a_save_that_is_lost() {
     let story = Story::after(&[]).begin(SKARV, &[write("f", "first")]).step(Step::Backup(SKARV));
     let story = story.at(SKARV, &[write("f", "second")]).step(Step::Talk(SKARV, BERGEN));

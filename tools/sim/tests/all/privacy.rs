@@ -106,6 +106,56 @@ fn a_move_by_somebody_who_was_let_in_takes_a_concurrent_edit_along() {
         .ends_with(&["kari/", "e/", "e/f=new"], &[]);
 }
 
+/// Kari has worked in `d/sub/in` in private, and then done `opening`, which all have heard of. Now she does `closing` and saves a secret
+/// in that folder, which is then at `place`, while Ola moves it from `seen_at` into the open.
+#[track_caller]
+fn stays_after(opening: &[Act], closing: &[Act], (seen_at, place): (&str, &str)) {
+    for order in [[SKARV, TERNE], [TERNE, SKARV]] {
+        let mut story = Story::after(&[chmod("", 0o777)]).step(Step::Permissions(Vec::new()));
+        for (dir, mode) in [("kari", 0o700), ("d", 0o700), ("d/sub", 0o777), ("d/sub/in", 0o777)] {
+            story = by(story, BERGEN, KARI, &[mkdir(dir), chmod(dir, mode)]);
+        }
+        let story = by(story, BERGEN, KARI, &[write("d/sub/in/old", "old")]).settle();
+        let (story, secret) = (by(story, BERGEN, KARI, opening).settle(), format!("{place}/new"));
+        let story = by(by(story, SKARV, KARI, closing), SKARV, KARI, &[write(&secret, "secret")]);
+        let story = by(story, TERNE, OLA, &[mv(seen_at, "taken")]);
+        assert!(story.0.shown(TERNE).find("taken").is_some(), "Ola could not move {seen_at}");
+        let story = story.commit(&order).settle();
+        let shown = story.0.shown(BERGEN);
+        assert!(shown.find(&secret).is_some(), "{order:?}: {:?}", shown.listing());
+    }
+}
+
+#[test]
+fn to_have_seen_a_folder_open_is_not_to_pass_it_once_it_is_closed_again() {
+    stays_after(&[chmod("d", 0o777)], &[chmod("d", 0o700)], ("d/sub/in", "d/sub/in"));
+}
+
+#[test]
+fn nor_once_it_has_been_moved_behind_the_same_barrier() {
+    let opening = [chmod("d", 0o777)];
+    stays_after(&opening, &[mv("d", "kari/d")], ("d/sub/in", "kari/d/sub/in"));
+    stays_after(&opening, &[mv("d/sub", "kari/sub")], ("d/sub/in", "kari/sub/in"));
+    stays_after(&opening, &[mv("d/sub/in", "kari/in")], ("d/sub/in", "kari/in"));
+}
+
+#[test]
+fn nor_once_it_has_been_moved_out_and_back() {
+    stays_after(&[mv("d/sub", "sub")], &[mv("sub", "d/sub")], ("sub/in", "d/sub/in"));
+}
+
+#[test]
+fn whoever_passes_a_folder_that_has_been_closed_again_takes_a_concurrent_edit_along() {
+    let start = Story::after(&[chmod("", 0o777)]).step(Step::Permissions(Vec::new()));
+    let start = by(start, BERGEN, KARI, &[mkdir("kari"), chmod("kari", 0o700), mkdir("kari/d")]).settle();
+    let start = by(start, BERGEN, KARI, &[write("kari/d/f", "old"), chmod("kari", 0o755)]).settle();
+    let start = by(start, BERGEN, KARI, &[chmod("kari", 0o700)]).settle();
+    let moved = by(start, TERNE, KARI, &[mv("kari/d", "d")]);
+    by(moved, SKARV, KARI, &[write("kari/d/f", "new")])
+        .commit(&[SKARV, TERNE])
+        .ends_with(&["kari/", "d/", "d/f=new"], &[]);
+}
+
 #[test]
 fn each_side_of_a_conflict_keeps_its_own_owner_and_mode() {
     let kari = [chmod("f", 0o600), write("f", "secret")];

@@ -59,3 +59,21 @@ fn a_save_that_keeps_it_undoes_no_removal() {
     assert_both(modes(&[chmod(0o4775)], &[write("tool", "own")], &[]), &[("own", 0o4775)]);
     assert_both(modes(&[chmod(0o4775)], &[write("tool", "own")], &[chmod(0o775)]), &[("own", 0o775)]);
 }
+
+#[test]
+fn it_does_not_pass_to_a_group_or_a_user_that_its_author_had_not_seen() {
+    assert_both(modes(&[], &[chmod(0o6775)], &[Act::Chgrp("tool".into(), 7)]), &[("seen", 0o4775)]);
+    assert_both(modes(&[], &[chmod(0o4775)], &[Act::Chown("tool".into(), 1)]), &[("seen", 0o775)]);
+}
+
+#[test]
+fn whoever_changes_the_group_can_set_it_again() {
+    let regroup = [Act::Chgrp("tool".into(), 7), chmod(0o2775)];
+    assert_both(modes(&[chmod(0o2775)], &[], &regroup), &[("seen", 0o2775)]);
+}
+
+#[test]
+fn one_that_did_nothing_does_not_begin_to_work_for_a_new_group() {
+    let found = modes(&[chmod(0o2664)], &[chmod(0o2674)], &[Act::Chgrp("tool".into(), 7)]);
+    assert!(found.iter().all(|modes| modes.len() == 1 && modes[0].1 & 0o2010 != 0o2010), "{found:?}");
+}

@@ -1,10 +1,11 @@
 //! What is dropped, and when.
 
-use hawser_model::Name;
+use hawser_model::{Body, Name};
 use hawser_replica::Log;
 use hawser_sim::history::{Act, Step};
+use hawser_sim::shown::content;
 use hawser_tree::storage::{Rows, Table};
-use hawser_tree::{ConflictKind, Ino};
+use hawser_tree::{ConflictKind, Ino, Resolution};
 
 use crate::story::*;
 
@@ -322,4 +323,22 @@ fn a_file_keeps_all_its_records_open() {
         (story.0.view(TERNE).lasting_unread().count(), story.rows(TERNE, Table::Versions)),
         (135, 135)
     );
+}
+
+#[test]
+fn whoever_has_only_kept_a_side_is_not_called_its_writer_once_the_first_save_is_forgotten() {
+    let resolve = |how| [Act::Resolve("f".into(), Resolution::ALL.iter().position(|it| *it == how).unwrap())];
+    for before in [&[write("f", "old")][..], &[]] {
+        let race = Race { before, skarv: &[write("f", "skarv")], terne: &[write("f", "terne")] };
+        let story = race.skarv_first().at(BERGEN, &resolve(Resolution::KeepCopy));
+        let story =
+            story.at(LUNDE, &resolve(Resolution::KeepOriginal)).settle().at(BERGEN, &[DISMISS]).settle();
+        let story = story.tidy_all().on_day(31).tidy_all().tidy_all().settle();
+        assert_eq!(story.rows(SKARV, Table::Versions), 0);
+        for view in (BERGEN..=LUNDE).map(|site| story.0.view(site)) {
+            let copy = view.conflicts().into_iter().find(|it| it.copy_path.is_some()).unwrap();
+            let writer = view.member(view.author_of(&copy).site).unwrap().name.to_string().to_lowercase();
+            assert_eq!(view.stat(copy.ino).unwrap().body, Body::File(content(&writer)));
+        }
+    }
 }

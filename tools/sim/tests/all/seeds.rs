@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use hawser_sim::history::History;
-use hawser_sim::{GROUP_SEEDS, LATER_SEEDS, SMALL_FLEET_SEEDS};
+use hawser_sim::{GROUP_SEEDS, LATER_SEEDS, LOG_SEEDS, SMALL_FLEET_SEEDS};
 use rayon::prelude::*;
 
 #[test]
@@ -43,6 +43,15 @@ fn so_do_seeds_in_which_members_of_a_group_make_the_same_folders() {
         panic!("{}", failure.shrunk());
     }
     assert!(report.tally.get("call: rights changed on a folder of two owners") > 0);
+}
+
+#[test]
+fn so_do_seeds_in_which_databases_are_copied_in_with_their_logs() {
+    let report = hawser_sim::run_seeds(LOG_SEEDS.start..LOG_SEEDS.start + 200, 1);
+    if let Some(failure) = report.failures.into_iter().next() {
+        panic!("{}", failure.shrunk());
+    }
+    assert!(report.tally.get("call: a log names its version") > 0);
 }
 
 #[test]

@@ -262,8 +262,14 @@ fn a_temporary_file_is_still_new_though_its_node_was_given_up_while_writing_it()
     });
     let Item { ino, seen, place, attrs, .. } = desk.item("new");
     desk.execute(Command::NodeGone(node));
-    let last_shown =
-        Some(Box::new(LastShown { seen, place, attrs, changes: Vec::new(), has_other_access: false }));
+    let last_shown = Some(Box::new(LastShown {
+        seen,
+        place,
+        attrs,
+        changes: Vec::new(),
+        has_other_access: false,
+        guards: Vec::new(),
+    }));
     desk.call(Call::Save(Save { last_shown, ..Save::new(ino, content("saved"), Time(0)) }));
     desk.rename("new", "plan", false);
     assert_eq!(desk.object("plan"), drawing);

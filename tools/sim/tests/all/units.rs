@@ -89,6 +89,18 @@ fn what_an_absent_vessel_has_packed_is_fetched_all_the_same() {
 }
 
 #[test]
+fn what_follows_a_change_to_a_locked_file_waits_with_it_but_only_in_its_unit() {
+    for (change, ends_with) in [(write("u/db", "new"), &["u/db=new"][..]), (rm("u/db"), &[])] {
+        let story = Story::after(&[mkdir("u"), mark("u")]).at(BERGEN, &[write("u/db", "old")]).settle();
+        let story = story.step(Step::Lock(SKARV, "u/db".into())).at(BERGEN, &[change]);
+        let story =
+            story.at(BERGEN, &[write("u/index", "index"), write("other", "other")]).meet(SKARV, BERGEN);
+        let story = story.shows(SKARV, &["other=other", "u/", "u/db=old"]).step(Step::Unlock(SKARV));
+        story.shows(SKARV, &[&["other=other", "u/", "u/index=index"], ends_with].concat()).settle();
+    }
+}
+
+#[test]
 fn a_change_of_leader_keeps_the_order() {
     let story = Story::after(&[mkdir("u"), mark("u")]).at(BERGEN, &[write("u/part", "part")]);
     let story = story.step(Step::NewLeader(BERGEN)).at(BERGEN, &[write("u/assembly", "assembly")]);
@@ -144,6 +156,21 @@ fn two_sites_changes_to_a_shapefile_leave_two_whole_layers() {
         }));
         layers.sort();
         assert_eq!(layers, ["=fewer shapes=projection=rows", "=projection=shapes=wider rows"]);
+    }
+}
+
+#[test]
+fn two_shapefiles_merge_only_if_all_their_parts_are_equal() {
+    let layer = |rows| [write("w.shp", "shapes"), write("w.dbf", rows)];
+    let old = layer("old rows");
+    for (before, rows, files) in [(&old[..0], "rows", 2), (&old[..0], "other rows", 4), (&old[..], "rows", 2)]
+    {
+        let race = Race { before, skarv: &layer("rows"), terne: &layer(rows) };
+        for story in [race.skarv_first(), race.terne_first()] {
+            assert_eq!(story.0.shown(BERGEN).listing().len(), files, "{:?}", story.0.shown(BERGEN).listing());
+            let edited = story.at(SKARV, &[write("w.shp", "fewer shapes")]).settle();
+            assert_eq!(edited.0.shown(TERNE).listing().len(), files);
+        }
     }
 }
 

@@ -36,7 +36,7 @@ impl Stage {
             }
             None => base_size.clamp(OVERHEAD_BYTES, AROUND_RUN_BYTES),
         };
-        (old_bytes + new_bytes).min(size) + OVERHEAD_BYTES
+        (old_bytes + new_bytes).min(size) + OVERHEAD_BYTES + u64::from(hawser_content::SEAL_BYTES)
     }
 
     /// The part of its room that is for the chunks around its runs, most of which a save would give back.

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | Any | With or after its origin's earlier entries on the same files, names and [units](hawser_model::Unit), and those that it [names](After::entries) |
 //! | One that moves or removes something, is in a unit, or [names versions](After::versions) | Also, once each version that it makes, moves or names is *there*, unless it removes that itself |
+//! | One in a git directory or a marked folder | Also, once no [lock](locks) would keep a part of it from showing |
 //!
 //! A version is there if it has landed, or a later one has whose entry is admitted too. It is also there if the entry
 //! that deleted it is admitted too, or if it is missing or forgotten. Entries that need each other are admitted together.
@@ -23,6 +24,7 @@
 mod cut;
 mod early;
 mod lanes;
+mod locks;
 mod report;
 mod search;
 mod watch;
@@ -254,7 +256,10 @@ impl Tree<'_> {
         }
         held.follows = view.predecessors(&held);
         let is_new = |seen: &Seen| held.steps.iter().any(|step| step.made() == Some(*seen));
-        if held.follows.is_empty() && needs.iter().all(|seen| !is_new(seen) && view.is_plainly_there(*seen)) {
+        if held.follows.is_empty()
+            && needs.iter().all(|seen| !is_new(seen) && view.is_plainly_there(*seen))
+            && view.lock_in_way_of(&held).is_none()
+        {
             return self.note_witnessed(&held);
         }
         self.join_lanes(&held);
@@ -311,7 +316,8 @@ impl Tree<'_> {
                 Ok(group) => return group.into_iter().for_each(|held| self.let_through(held, due)),
                 Err(want) => {
                     want.stranded.into_iter().for_each(|seen| self.pin(seen, &mut held));
-                    want.objects.into_iter().map(Blocker::Object).collect()
+                    let locks = want.locks.into_iter().map(Blocker::Lock);
+                    want.objects.into_iter().map(Blocker::Object).chain(locks).collect()
                 }
             },
         };
@@ -348,9 +354,15 @@ impl Tree<'_> {
 
     fn show_landed(&mut self, made: Seen) {
         let old = self.view().decoded(made.object);
-        if old.landed.iter().any(|it| it.version == made.version && it.is_held) {
+        if let Some(held) = old.landed.iter().find(|it| it.version == made.version && it.is_held) {
             let mut record = super::record::Record::clone(&old);
             record.admit(made.version);
+            // One that [puts back](Self::land_again) what was shown has its number, which a save here may have taken along since.
+            let rivals = if old.sketch.is_some() { &old.landed } else { &record.landed };
+            if rivals.iter().any(|it| it.ino == held.ino && it.version != held.version) {
+                let admitted = record.landed.iter_mut().filter(|it| it.version == held.version);
+                admitted.for_each(|it| it.ino = self.header.next_ino());
+            }
             self.exchange(made.object, &old, record);
         }
     }

@@ -10,13 +10,15 @@ use hawser_model::{EntryRef, ObjectId, Seen};
 use hawser_rules::Position;
 
 use super::HeldEntry;
-use crate::View;
+use crate::{Ino, View};
 
 /// Why an entry cannot be admitted.
 #[derive(Default)]
 pub(super) struct Lack {
     /// It cannot be until a version of one of these has come to be there.
     pub objects: BTreeSet<ObjectId>,
+    /// Or until one of these files has been unlocked.
+    pub locks: BTreeSet<Ino>,
     /// Versions that it needs, and that nobody would fetch: another site has replaced them by bytes which may be at sea.
     pub stranded: Vec<Seen>,
 }
@@ -24,7 +26,7 @@ pub(super) struct Lack {
 /// One thing that an entry needs.
 struct Demand {
     by: EntryRef,
-    /// Unless it is only to follow an entry.
+    /// Unless it is only to follow an entry, or for a lock to end.
     version: Option<Seen>,
     /// Admitting any of these too would meet it. The last is tried next.
     ways: Vec<EntryRef>,
@@ -40,7 +42,8 @@ struct Met {
 impl View<'_> {
     /// The entries that can be admitted together with `first`, which is held.
     pub(super) fn search(&self, first: EntryRef) -> Result<Vec<HeldEntry>, Lack> {
-        let (mut met, mut lacking) = (BTreeMap::<EntryRef, Met>::new(), Vec::new());
+        let (mut met, mut lacking, mut locks) =
+            (BTreeMap::<EntryRef, Met>::new(), Vec::new(), BTreeSet::new());
         let mut demands = vec![Demand { by: first, version: None, ways: vec![first] }];
         while let Some(mut demand) = demands.pop() {
             if met.get(&demand.by).is_some_and(|it| it.held.is_none()) {
@@ -49,7 +52,7 @@ impl View<'_> {
             let Some(way) = demand.ways.pop() else {
                 lacking.extend(demand.version.map(|seen| (demand.by, seen)));
                 if demand.by == first {
-                    return Err(self.lack_of(first, &lacking));
+                    return Err(self.lack_of(first, &lacking, locks));
                 }
                 let failed = met.get_mut(&demand.by).expect("its demands were made when it was met");
                 failed.held = None;
@@ -61,7 +64,13 @@ impl View<'_> {
                 Some(other) => other.relied_on_by.push(demand),
                 None => {
                     let Some(held) = self.held_entry(way) else { continue };
-                    demands.extend(self.demands_of(&held));
+                    match self.lock_in_way_of(&held) {
+                        Some(lock) => {
+                            locks.insert(lock);
+                            demands.push(Demand { by: way, version: None, ways: Vec::new() });
+                        }
+                        None => demands.extend(self.demands_of(&held)),
+                    }
                     met.insert(way, Met { held: Some(held), relied_on_by: vec![demand] });
                 }
             }
@@ -105,7 +114,7 @@ impl View<'_> {
     }
 
     /// `lacking` has each version that was not there, with the entry that needed it.
-    fn lack_of(&self, first: EntryRef, lacking: &[(EntryRef, Seen)]) -> Lack {
+    fn lack_of(&self, first: EntryRef, lacking: &[(EntryRef, Seen)], locks: BTreeSet<Ino>) -> Lack {
         let (own, others): (Vec<_>, Vec<_>) =
             lacking.iter().partition(|(by, _)| by.origin.site == first.origin.site);
         let is_at_sea =
@@ -113,6 +122,7 @@ impl View<'_> {
         let stranded =
             own.into_iter().map(|(_, seen)| seen).filter(|seen| self.ways_to(*seen) != Some(Vec::new()));
         Lack {
+            locks,
             objects: lacking.iter().map(|(_, seen)| seen.object).collect(),
             stranded: if others.iter().any(is_at_sea) { stranded.collect() } else { Vec::new() },
         }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::HeldEntry;
 use crate::storage::{Key, Table, decode_row, load};
-use crate::{Tree, View};
+use crate::{Ino, Tree, View};
 
 /// This begins the rows of `Table::Locked` that count a blocker's watchers. Each watcher's row follows that.
 const WATCH_ROW: &[u8] = b"W";
@@ -24,6 +24,8 @@ pub(super) enum Blocker {
     Entry(EntryRef),
     /// A version of this object is not there.
     Object(ObjectId),
+    /// This file is [locked](super::locks).
+    Lock(Ino),
 }
 
 /// What is to be looked at.
@@ -40,6 +42,7 @@ impl Blocker {
         match self {
             Self::Entry(entry) => with_entry(key.bytes(b"e"), entry),
             Self::Object(id) => key.bytes(b"o").version(id.0),
+            Self::Lock(ino) => key.bytes(b"l").number(ino.0),
         }
     }
 }

@@ -79,11 +79,11 @@ impl Story {
         let (before, mut paused) = (self.sealed(), self.sealed());
         paused.note_last_close();
         paused.execute(Command::NodeSilent(NODE));
+        Self { finished: self.finished.clone(), ..paused.clone() }.check_no_half_is_logged();
         paused.check(
             paused.under_name().is_none_or(|it| !paused.is_half(&it.body)),
             "a silent node's half has the name",
         );
-        paused.check_no_half_is_logged();
         paused.execute(Command::NodeBack(NODE));
         let (was, is) = (before.shown(), paused.sealed().shown());
         let differing = |one: &Shown, other: &Shown| {

@@ -6,7 +6,7 @@ mod amid_histories;
 use std::time::{Duration, Instant};
 
 use hawser_file_state::{Action, Event, FileState, HandleId, LAST_CLOSE_WITHIN, SHARE_AFTER, Write};
-use hawser_model::{AttrChange, Attrs, Body, Name, NodeId, ObjectId, Time};
+use hawser_model::{AttrChange, Attrs, Body, Name, NodeId, ObjectId, Time, UNIT_XATTR};
 use hawser_replica::{Command, Log, Reply};
 use hawser_sim::hostile::{BYSTANDER, Replica};
 use hawser_sim::shown::{Node, Tree, content, describe};
@@ -186,7 +186,11 @@ impl Story {
         let overwrites = self.has_emptied && !self.durable.is_empty();
         let save = Save {
             built_on: Some(content(&self.durable)),
-            manner: if self.has_emptied { Manner::Rewrite } else { Manner::Append },
+            manner: match (self.has_emptied, self.is_staged) {
+                (true, _) => Manner::Rewrite,
+                (false, true) => Manner::Patch,
+                (false, false) => Manner::Append,
+            },
             overwrites: if overwrites { Overwrites::All } else { Overwrites::Nothing },
             basis: Some(self.item.seen.into()),
             held_by: (!finishes).then_some(NODE),
@@ -309,6 +313,7 @@ impl Story {
     }
 
     fn fall_silent(&mut self) {
+        let finished = self.finished.clone();
         self.note_last_close();
         self.execute(Command::Seal);
         let shown = |story: &Self| {
@@ -324,6 +329,8 @@ impl Story {
             self.machine.is_held_unfinished() && self.saved.is_none() && !self.item.is_copy && !may_log;
         self.execute(Command::NodeSilent(NODE));
         self.is_silent = true;
+        // A close that may have been the last keeps the name at this site alone.
+        Self { finished, ..self.clone() }.check_log();
         self.check(
             self.under_name().is_none_or(|it| self.finished.contains(&it.body)),
             "a silent node's half has the name",
@@ -443,4 +450,78 @@ fn no_half_has_the_name_elsewhere_and_no_save_is_lost_in_any_short_story() {
         let tried = Story::begin(start).explore();
         assert!(tried > 3_000, "only {tried} sequences were tried");
     }
+}
+
+#[test]
+fn shared_bytes_follow_their_file_to_another_directory_in_every_way() {
+    use RenameMode::{Exchange, NoReplace, Replace};
+    let ways = [NoReplace, Replace, Exchange].into_iter().flat_map(|mode| [(mode, false), (mode, true)]);
+    for (mode, is_silent) in ways {
+        let mut story = Story::begin(Start::Opened);
+        let create =
+            |at, body| Call::Create { at, body, attrs: Attrs::new(0o700, 0, 0), held_by: None, basis: None };
+        let private = story.call(create(at(Ino::ROOT, "private"), Body::Directory)).unwrap().ino;
+        if mode != NoReplace {
+            story.call(create(at(private, "g"), Body::File(content("other"))));
+        }
+        let steps = [Step::Empty, Step::Write, Step::Close, Step::Wait(SHARE_AFTER)];
+        assert!(steps.into_iter().chain(is_silent.then_some(Step::Silence)).all(|step| story.take(step)));
+        story.execute(Command::Seal);
+
+        let (from, to) = (at(story.dir, "f"), at(private, "g"));
+        story.call(Call::Rename { from, to, mode, basis: None, remover: None, just_closed: false });
+        story.wake();
+        story.execute(Command::Seal);
+        let half = Body::File(content(&story.text));
+        let halves = |story: &Story| story.files().iter().filter(|it| it.item.body == half).count();
+        story.check(halves(&story) == 0, &format!("{mode:?} leaves the bytes behind"));
+        (story.dir, story.name) = (private, "g".into());
+        story.check(halves(&story) == 2, &format!("{mode:?} takes the shared bytes back"));
+        story.tell(Event::Release(HANDLE));
+        story.check(halves(&story) == 1, &format!("{mode:?} lets the shared bytes outlive the hold"));
+    }
+}
+
+#[test]
+fn a_dead_nodes_holds_all_end_though_their_drafts_join_in_a_unit() {
+    let mut story = Story::begin(Start::Opened);
+    let set = |ino, change| Call::SetAttrs { ino, changes: vec![change], atime: None };
+    story.call(set(story.dir, AttrChange::Xattr { name: UNIT_XATTR.into(), value: Some(b"1".into()) }));
+    let (body, attrs) = (Body::File(content("old too")), Attrs::new(0o755, 0, 0));
+    let create = Call::Create { at: at(story.dir, "g"), body, attrs, held_by: None, basis: None };
+    let files = [story.item.ino, story.call(create).unwrap().ino];
+    story.execute(Command::Seal);
+    for ino in files {
+        story.call(Call::Save(Save { held_by: Some(NODE), ..Save::new(ino, content("new"), Time(0)) }));
+    }
+    files.into_iter().for_each(|ino| _ = story.call(set(ino, AttrChange::Mode(0o700))));
+    story.check(story.view().drafts().len() == 2, "the drafts are not apart");
+
+    story.execute(Command::NodeGone(NODE));
+    story.check(story.view().held_by(NODE).is_empty(), "a hold has outlived its node");
+}
+
+#[test]
+fn a_silent_nodes_close_travels_though_a_colleague_has_added_to_it() {
+    let (mut story, colleague) = (Story::begin(Start::Opened), NodeId(8));
+    assert!([Step::Empty, Step::Write, Step::Close, Step::Silence].into_iter().all(|step| story.take(step)));
+    let (ino, writing) = (story.item.ino, Writing { is_unasked: true, ..Writing::default() });
+    let save = Save::new(ino, content("more"), Time(0));
+    story.call(Call::Save(Save { held_by: Some(colleague), writing, ..save }));
+    story.call(Call::Release { ino, node: colleague });
+    story.check(story.view().can_share(ino), "a wait would not ask for it");
+
+    story.call(Call::Share(ino));
+    story.execute(Command::Seal);
+    story.check(!story.view().has_drafts(), "it stays at its site");
+}
+
+#[test]
+fn shared_bytes_are_for_their_owner_alone() {
+    let mut story = Story::begin(Start::Opened);
+    let steps = [Step::Empty, Step::Write, Step::Close, Step::Wait(SHARE_AFTER)];
+    assert!(steps.into_iter().all(|step| story.take(step)));
+    story.call(Call::SetAttrs { ino: story.item.ino, changes: vec![AttrChange::Mode(0o4777)], atime: None });
+    let others = story.files().into_iter().filter(|it| it.item.ino != story.item.ino);
+    assert_eq!(Vec::from_iter(others.map(|it| it.item.attrs.mode)), [0o600]);
 }
