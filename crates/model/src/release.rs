@@ -43,7 +43,7 @@ impl Level {
     /// Adds [`crate::AttrChange::Value`].
     pub const SETS_OF_VALUES: Self = Self(5);
     /// Adds the note by which a database's log names its version, and the names that follow from it.
-    pub const LOGS_NAME_VERSIONS: Self = Self(5);
+    pub const LOGS_NAME_VERSIONS: Self = Self(6);
     /// Adds [`crate::Action::OnFork`].
     pub const WORD_ON_FORKS: Self = Self(4);
     /// Adds the holds that a node's silence only suspends, and the calls that make copies of unfinished files.
@@ -65,21 +65,21 @@ impl Level {
     /// Adds [`crate::Action::Entrust`].
     pub const ENTRUSTED_VERSIONS: Self = Self(5);
     /// Adds [`crate::Action::WrittenBy`].
-    pub const NAMED_WRITERS: Self = Self(5);
+    pub const NAMED_WRITERS: Self = Self(6);
     /// Adds [`crate::Action::Lapsed`], and the mark on a revived version that is not shown until the primary has it again.
-    pub const WITHDRAWALS: Self = Self(5);
+    pub const WITHDRAWALS: Self = Self(6);
     /// Adds [`crate::Action::RepeatOf`].
-    pub const NAMED_ORIGINALS: Self = Self(5);
+    pub const NAMED_ORIGINALS: Self = Self(6);
     /// Adds the rows by which `stat` gives a new change time to what a merge of large directories has renamed.
     pub const DATES_OF_MERGES: Self = Self(5);
     /// Adds the messages by which nodes check their clocks against each other.
-    pub const WITNESSED_CLOCKS: Self = Self(5);
+    pub const WITNESSED_CLOCKS: Self = Self(6);
     /// Adds [`crate::Action::Lapse`] and [`crate::Barrier::Renewed`].
-    pub const LAPSES: Self = Self(5);
+    pub const LAPSES: Self = Self(6);
     /// Adds the guards that a save brings along from the open of its file.
-    pub const GUARDS_OF_OPENS: Self = Self(5);
+    pub const GUARDS_OF_OPENS: Self = Self(6);
     /// Adds [`crate::Action::InLayer`].
-    pub const EQUAL_LAYERS: Self = Self(5);
+    pub const EQUAL_LAYERS: Self = Self(6);
 }
 
 /// What a program, or a whole site, can work with. It is in every greeting, so it never gains a field.
@@ -98,7 +98,7 @@ pub struct Release {
 impl Release {
     /// This program. Those before level 2 cannot negotiate.
     pub const THIS: Self = Self {
-        highest: Level(5),
+        highest: Level(6),
         lowest: Level(2),
         version: [
             number(env!("CARGO_PKG_VERSION_MAJOR")),
