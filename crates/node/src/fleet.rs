@@ -79,8 +79,8 @@ impl Node {
         let name = name_of(&self.site.view().tree(), site);
         let refusal = |error: &HistoryError, versions: &str| {
             format!(
-                "{name} has not been retired: it may have old versions or deleted files that this site lacks, or files \
-                 that are damaged here, and {error}{versions}\n\
+                "{name} has not been retired: it may have saves, old versions or deleted files that this site lacks, or \
+                 files that are damaged here, and {error}{versions}\n\
                  hint: run this again once `hawser status` shows it as connected. If it is gone for good, add --lose-history"
             )
         };

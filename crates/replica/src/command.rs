@@ -376,7 +376,10 @@ fn run(tree: &mut Tree, writer: &mut Writer, command: &Command) -> Result<Reply,
             }
         }
         Command::Lack(versions) => {
-            for seen in versions {
+            // If more is left to bring back, the versions stay doubted, and the command is given again.
+            let (reprieves, is_all) = tree.view().reprieves_before_absence(versions);
+            writer.write_all(tree, &reprieves);
+            for seen in versions.iter().filter(|_| is_all) {
                 let ops = tree.view().absence_of(*seen);
                 writer.write_all(tree, &ops);
             }

@@ -46,6 +46,7 @@ pub use local::{
 pub use office::{Nomination, Regime};
 pub use part::part_size;
 pub use rulings::edition_of_rules;
+pub use shown::alive::Stranded;
 pub use shown::choice::{Forgotten, Forsaken};
 pub use shown::companion::{Companion, LOG_MAGIC, may_be_part_of_database};
 pub use shown::conflict_name::attributed_name;

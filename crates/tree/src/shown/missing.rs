@@ -5,8 +5,11 @@
 //! 1. The version is *doubted* once its author has said that it lacks the bytes, or has been retired.
 //! 2. It is *missing* once the primary has asked the sites that it can reach, in vain. It then no longer counts as
 //!    incoming, so nothing waits for it. The primary fetches the newest earlier version that anybody has, and all
-//!    sites show that *stand-in*. Files that were deleted to make way for the missing version come back.
+//!    sites show that *stand-in*. Files that were deleted to make way for the missing version come back,
+//!    and so do those whose deletes were [waiting](super::alive) for it.
 //! 3. Every site goes on asking for it. When the primary has the bytes, it is a version like any other.
+
+use std::collections::HashSet;
 
 use hawser_model::{Absence, Action, Content, Lamport, Name, ObjectId, Op, Place, Seen, VersionId};
 use hawser_rules::{Branch, Note, NoteKind, OldVersion};
@@ -14,6 +17,9 @@ use hawser_rules::{Branch, Note, NoteKind, OldVersion};
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, load};
 use crate::{At, Call, ConflictKind, Journal, Remains, Tree, View, Want};
+
+/// So many files are brought back in one command. A version is not called missing while any is left.
+const REINSTATED_PER_COMMAND: usize = 1024;
 
 /// The row that lists an object's versions which have ever been missing.
 fn once_missing_key(object: ObjectId) -> Key {
@@ -51,7 +57,28 @@ impl View<'_> {
         }
     }
 
-    /// The operations that say so.
+    /// What must be logged before `versions` are called missing, since that lets the deletes through which wait for them.
+    /// Also whether that is all.
+    pub fn reprieves_before_absence(&self, versions: &[Seen]) -> (Vec<Op>, bool) {
+        let is_lost = |seen: &Seen| {
+            let branch =
+                self.branch_of(*seen).filter(|it| it.head.id == seen.version && it.removal().is_none());
+            branch.is_some_and(|it| self.word_on(&it) == Some(Absence::Everywhere))
+        };
+        let lost = HashSet::from_iter(versions.iter().copied().filter(is_lost));
+        let files = if lost.is_empty() { Default::default() } else { self.deleted_for(&lost) };
+        let is_all = files.len() <= REINSTATED_PER_COMMAND;
+        (
+            files.into_iter().take(REINSTATED_PER_COMMAND).flat_map(|it| self.reinstatement(it)).collect(),
+            is_all,
+        )
+    }
+
+    fn reinstatement(&self, seen: Seen) -> impl Iterator<Item = Op> {
+        [Op { seen, action: Action::Reinstate }].into_iter().chain(self.closing_of_reinstated(seen))
+    }
+
+    /// The operations that say that this site cannot find the bytes of a version.
     pub fn absence_of(&self, seen: Seen) -> Vec<Op> {
         let record = self.record(seen.object);
         let Some(branch) = record.living().find(|it| it.head.id == seen.version) else { return Vec::new() };
@@ -59,8 +86,7 @@ impl View<'_> {
         let mut ops = Vec::from_iter(word.map(|word| Op { seen, action: Action::Absent(word) }));
         if word == Some(Absence::Everywhere) {
             for seen in self.displaced_by(seen.object, branch, record.stand_in(branch).as_ref()) {
-                ops.push(Op { seen, action: Action::Reinstate });
-                ops.extend(self.closing_of_reinstated(seen));
+                ops.extend(self.reinstatement(seen));
             }
         }
         ops

@@ -2,6 +2,7 @@
 //! so it may differ between sites, and between releases. What may not is in [`hawser_rules`].
 
 pub(crate) mod adopted;
+pub(crate) mod alive;
 pub(crate) mod awaited;
 pub(crate) mod choice;
 pub(crate) mod companion;

@@ -331,7 +331,9 @@ impl View<'_> {
                 .join("/");
         }
         let name = self.object(id).and_then(|it| Some(it.branches.first()?.place.name.to_string()));
-        format!("an old version of {}", name.as_deref().unwrap_or("a file"))
+        let is_incoming = self.record(id).incoming().any(|it| it.head.body.bytes_apart() == Some(content));
+        let which = if is_incoming { "the newest" } else { "an old" };
+        format!("{which} version of {}", name.as_deref().unwrap_or("a file"))
     }
 
     fn directory_in(&self, parent: &Directory, face: Face) -> Directory {

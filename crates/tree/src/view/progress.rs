@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{Body, Content, Lamport, Name, NodeId, ObjectId, Place, Seen, SiteId};
+use hawser_model::{Body, Content, EntryRef, Lamport, Name, NodeId, ObjectId, Place, Seen, SiteId};
 use hawser_rules::{Position, Version};
 
 use super::View;
@@ -32,6 +32,13 @@ pub struct Want {
     pub stored: bool,
     /// Where the file wants to be.
     pub place: Place,
+}
+
+impl Want {
+    /// The entry that made it.
+    pub(crate) fn entry(&self) -> EntryRef {
+        EntryRef { lamport: self.lamport, origin: self.seen.version.origin }
+    }
 }
 
 /// Why a site needs some content.

@@ -39,6 +39,8 @@ pub(crate) enum Gap {
     Damaged,
     /// It is history, which may never have come here.
     Past,
+    /// It has been announced, and has yet to come. A version that is already called missing is not meant.
+    Incoming,
 }
 
 /// Each with the file that it belongs to.
@@ -77,7 +79,8 @@ pub(crate) async fn fill_gaps(site: &Site, leaver: &mut impl Leaver, scrutiny: S
     let mut after = None;
     while let Some((last, gaps)) = block_in_place(|| gaps_after(site, after, scrutiny)) {
         // Even with none, so that a leaver who waits for the next question hears one.
-        take(site, leaver, gaps.into_iter().map(|(_, content, _)| content).collect()).await?;
+        let gaps = gaps.into_iter().filter(|(.., gap)| *gap != Gap::Incoming);
+        take(site, leaver, gaps.map(|(_, content, _)| content).collect()).await?;
         after = Some(last);
         tokio::task::yield_now().await;
     }
@@ -94,7 +97,7 @@ async fn scrub(site: &Site) -> content::Result<()> {
     Ok(())
 }
 
-/// The last of the next page of objects, and what this node lacks of them, other than what has yet to come.
+/// The last of the next page of objects, and what this node lacks of them.
 pub(crate) fn gaps_after(
     site: &Site,
     after: Option<ObjectId>,
@@ -111,7 +114,12 @@ pub(crate) fn gaps_after(
             .iter()
             .filter(|&&(content, need)| need == Need::Shown || need == Need::Wanted && was_here(content));
         let past = holding.past.iter().map(|past| (past.content, Gap::Past));
-        for (content, gap) in shown.map(|(content, _)| (*content, Gap::Damaged)).chain(past) {
+        let is_awaited = holding.needs.iter().any(|(_, need)| *need == Need::Wanted);
+        let wants = if is_awaited { view.wants_of(holding.object) } else { Vec::new() };
+        let incoming = wants.into_iter().map(|want| (want.content, Gap::Incoming));
+        for (content, gap) in shown.map(|(content, _)| (*content, Gap::Damaged)).chain(past).chain(incoming) {
+            // Bytes that are here but have not landed need no reading: they are proven before they land.
+            let scrutiny = if gap == Gap::Incoming { Scrutiny::Known } else { scrutiny };
             let proof = match store.prove(content, scrutiny) {
                 // The caller has scrubbed the bucket.
                 Proof::Unknown(content::Error::InBucket) => store.prove(content, Scrutiny::Known),
@@ -120,7 +128,7 @@ pub(crate) fn gaps_after(
             if !proof.is_proven() {
                 gaps.push((holding.object, content, gap));
             }
-            read_bytes = read_bytes.saturating_add(content.size);
+            read_bytes = read_bytes.saturating_add(if gap == Gap::Incoming { 0 } else { content.size });
         }
         if scrutiny != Scrutiny::Known && read_bytes >= BYTES_PER_PAGE {
             break;

@@ -30,7 +30,7 @@ pub struct Wanted {
 
 impl Wanted {
     pub fn key(&self) -> Key {
-        Key::File(self.seen.object, self.author)
+        Key::File { object: self.seen.object, author: self.author, is_missing: self.lamport == Lamport(0) }
     }
 
     pub fn class(&self) -> Class {
@@ -43,7 +43,9 @@ impl Wanted {
 pub enum Key {
     /// What one site saves to one file. A version that is on its way is finished before the next
     /// is begun, so a file that is saved faster than it can be sent still advances.
-    File(ObjectId, SiteId),
+    ///
+    /// The search for a missing version and its stand-ins never ends, so it has a job of its own.
+    File { object: ObjectId, author: SiteId, is_missing: bool },
     /// A blob that is damaged here.
     Repair(BlobId),
     /// An old version that somebody has asked for.
@@ -52,7 +54,8 @@ pub enum Key {
 
 impl Key {
     pub fn all_of(object: ObjectId) -> RangeInclusive<Self> {
-        Self::File(object, SiteId(0))..=Self::File(object, SiteId(u32::MAX))
+        let key = |author, is_missing| Self::File { object, author: SiteId(author), is_missing };
+        key(0, false)..=key(u32::MAX, true)
     }
 }
 

@@ -269,8 +269,11 @@ impl Wan {
                 true => vec![newest],
                 false => view.superseded(newest.object).filter(theirs).collect(),
             };
-            let incoming: Vec<_> = view.wants(None).map(|want| want.seen).flat_map(theirs_in).collect();
-            let unstored = view.unstored().take_while(|_| goal == Goal::Committed);
+            // Or its delete may be held, or its successor may have landed and be held.
+            let behind = Vec::from_iter(view.newest_behind_held());
+            let wanted = view.wants(None).map(|want| want.seen).chain(behind.iter().copied());
+            let incoming: Vec<_> = wanted.flat_map(theirs_in).collect();
+            let unstored = view.unstored().chain(behind).take_while(|_| goal == Goal::Committed);
             (incoming, unstored.flat_map(theirs_in).collect::<Vec<_>>())
         });
         self.await_versions(incoming, outgoing, |view, seen| view.is_missing(seen), progress).await;
@@ -288,11 +291,17 @@ impl Wan {
             // Stopping at the first that is late keeps each look cheap, with a million files to come.
             let view = rows.tree();
             pop_while(&view, &mut incoming, |view, seen| view.has_shown(*seen) || is_excused(view, *seen));
-            pop_while(&view, &mut outgoing, |view, seen| view.is_stored(*seen) || is_excused(view, *seen));
+            pop_while(&view, &mut outgoing, |view, seen| {
+                view.is_stored_or_dead(*seen) || is_excused(view, *seen)
+            });
             match (incoming.len(), outgoing.len()) {
                 (0, 0) => None,
-                (0, files) => Some(Waiting::Outgoing(files.min(view.totals().unstored_files as usize))),
-                (files, _) => Some(Waiting::Incoming(files.min(view.totals().incoming_files as usize))),
+                (0, files) => {
+                    Some(Waiting::Outgoing(files.min(view.totals().unstored_files.max(1) as usize)))
+                }
+                (files, _) => {
+                    Some(Waiting::Incoming(files.min(view.totals().incoming_files.max(1) as usize)))
+                }
             }
         })
         .await;

@@ -1,5 +1,6 @@
 //! The simulated fleet, and what each step of a history does to it.
 
+mod absence;
 mod bytes;
 mod links;
 mod office;

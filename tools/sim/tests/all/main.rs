@@ -1,5 +1,6 @@
 //! The tree, its rules and the commit protocol, tested as whole fleets.
 
+mod absence;
 mod appends;
 mod backups;
 mod bounds;

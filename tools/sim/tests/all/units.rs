@@ -15,7 +15,7 @@ use rayon::prelude::*;
 
 use crate::story::*;
 
-fn mark(folder: &str) -> Act {
+pub fn mark(folder: &str) -> Act {
     Act::Xattr(folder.into(), String::from_utf8_lossy(UNIT_XATTR).into(), Some("1".into()))
 }
 

@@ -14,7 +14,8 @@
 //!
 //! Of a held entry a site shows no version, no move of a file, and no removal. All else applies at once: rights, and what
 //! makes or moves a directory. So does the removal of a directory that a held entry has made in a unit, since a program
-//! may take its being there for a sign, as git does with `rebase-merge`. The log and the objects go on as ever, so commits and fetching know nothing of this.
+//! may take its being there for a sign, as git does with `rebase-merge`. The log and the objects go on as ever, so commits know nothing of this.
+//! What a held entry replaces or removes stays [alive](super::alive).
 //!
 //! For example, `git gc` saves a pack and then deletes the loose objects. All those entries are in one unit, so the
 //! deletes follow the pack's entry, which needs its bytes. A plain save is never held: it shows when it has landed.
@@ -27,6 +28,7 @@ mod lanes;
 mod locks;
 mod report;
 mod search;
+mod stuck;
 mod watch;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -39,6 +41,7 @@ use crate::storage::{Key, Table, decode_row, load};
 use crate::{Admitted, Object, Tree, View};
 pub(crate) use early::Early;
 pub use report::Held;
+pub(crate) use stuck::Stuck;
 use watch::{Blocker, Due};
 
 /// This begins the rows of `Table::Locked` that have the held entries.
@@ -224,7 +227,7 @@ impl View<'_> {
     }
 
     /// The entry that has made `delete` of the object `id`, if that is held. Two lives of a site may have used its timestamp.
-    fn held_delete(&self, id: ObjectId, delete: Dismissal) -> Option<EntryRef> {
+    pub(super) fn held_delete(&self, id: ObjectId, delete: Dismissal) -> Option<EntryRef> {
         let prefix = site_prefix(delete.by.site).number(delete.lamport.0);
         let rows = self.rows.scan(Table::Locked, prefix.as_ref(), prefix.as_ref());
         let removes_it = |step: &Step| matches!(step, Step::Removes(seen, _) if seen.object == id);

@@ -64,7 +64,7 @@ impl View<'_> {
         })
     }
 
-    fn all_held(&self) -> impl Iterator<Item = HeldEntry> {
+    pub(super) fn all_held(&self) -> impl Iterator<Item = HeldEntry> {
         let sites = if self.header.totals.held_entries > 0 { self.members_ever() } else { Vec::new() };
         sites.into_iter().flat_map(|site| self.held_of(site.id, Lamport(0)))
     }
@@ -85,7 +85,7 @@ impl View<'_> {
                 for want in
                     self.wants_of(seen.object).into_iter().filter(is_later).filter(|it| found.insert(it.seen))
                 {
-                    due.push(EntryRef { lamport: want.lamport, origin: want.seen.version.origin });
+                    due.push(want.entry());
                     wants.push(want);
                 }
                 due.extend(ways.last());
@@ -95,7 +95,7 @@ impl View<'_> {
         std::iter::from_fn(next).flatten()
     }
 
-    fn unmet_needs(&self, held: &HeldEntry) -> Vec<(Seen, Vec<EntryRef>)> {
+    pub(super) fn unmet_needs(&self, held: &HeldEntry) -> Vec<(Seen, Vec<EntryRef>)> {
         held.needs().into_iter().filter_map(|seen| Some((seen, self.ways_to(seen)?))).collect()
     }
 

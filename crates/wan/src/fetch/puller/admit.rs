@@ -35,6 +35,10 @@ const MAX_UNSUPPLIED: usize = 1024;
 const SETTLE_FOR: Duration = Duration::from_millis(3500);
 const MAX_SETTLING: usize = 256;
 
+/// A version that is on its way is given up for one that is so many times smaller than what it still lacks. Sizes cannot
+/// shrink for ever, so a busy file advances all the same.
+const OVERTAKING_RATIO: u64 = 4;
+
 /// How many files that people have asked for are remembered.
 const MAX_URGENT: usize = 4096;
 
@@ -196,9 +200,14 @@ impl Puller {
     /// Brings the jobs for `object` into line with what is wanted of it now.
     fn review(&mut self, now: Duration, object: ObjectId, wanted: Vec<Wanted>) {
         let is_stale = |key: &Key, job: &Job| {
-            matches!(key, Key::File(of, _) if *of == object)
+            let successors = || wanted.iter().filter(|it| it.key() == *key).map(|it| it.content.size);
+            let is_overtaken = || {
+                successors().max().is_some_and(|size| size < job.assembly.missing_bytes() / OVERTAKING_RATIO)
+            };
+            matches!(key, Key::File { object: of, .. } if *of == object)
                 && !wanted.iter().any(|wanted| job.is_for(wanted))
                 && (!job.begun
+                    || is_overtaken()
                     || wanted.iter().all(|wanted| wanted.base.map(FileTag::from) == Some(job.file)))
         };
         self.intake.suspended.retain(|key, job| !is_stale(key, job));

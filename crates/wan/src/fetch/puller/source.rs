@@ -45,7 +45,7 @@ impl Seeking {
             (self.repairs_since, self.repairs_emptied) = (BTreeMap::new(), now);
         }
         let since = match key {
-            Key::File(..) => return false,
+            Key::File { .. } => return false,
             Key::Recall(_) => job.advanced_at,
             Key::Repair(_) => *self.repairs_since.entry(key).or_insert(now),
         };
@@ -135,7 +135,7 @@ impl Puller {
 
     /// Drops the job, for its version's successor if that has been waiting for it.
     fn move_on(&mut self, now: Duration, key: Key, wants: &dyn Wants) {
-        let (Some(job), Key::File(object, _)) = (self.remove(key), key) else { return };
+        let (Some(job), Key::File { object, .. }) = (self.remove(key), key) else { return };
         // Its successor may have another key by now.
         self.handle_changed(object);
         for wanted in wants.of(object).into_iter().filter(|wanted| job.outdated && wanted.key() == key) {
