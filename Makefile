@@ -1,6 +1,6 @@
 export PATH := $(PATH):$(HOME)/.cargo/bin:/usr/sbin:/sbin
 
-.PHONY: setup lint schema check test test-build test-tools audit campaign bench release-check package demo demo-stop
+.PHONY: setup lint schema check test test-steps test-build test-tools audit campaign bench release-check package demo demo-stop
 
 setup:
 	scripts/setup
@@ -22,7 +22,10 @@ schema:
 check: lint
 	scripts/run-tests --quick
 
-test: setup
+test:
+	@scripts/whole-run $(MAKE) --no-print-directory test-steps
+
+test-steps: setup
 	$(MAKE) --jobs --output-sync --no-print-directory test-build test-tools
 	scripts/run-tests
 
@@ -35,8 +38,10 @@ test-tools:
 	scripts/build-samba-module --lint
 	scripts/install-test-tools
 	python3 tests/audit/selftest.py
+	python3 tests/runner/test_whole_run.py
 	scripts/build-old 7106f08
 	scripts/build-old 0ec16ca0
+	scripts/build-old a7fbd9a3
 
 # Eight new seeds, or those of SEEDS="1 2". About three minutes each.
 audit: setup
