@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::barrier::hash;
 use crate::nt_acl::NT_ACL;
 use crate::privileges::SET_GID;
-use crate::{ACCESS_ACL, AttrChange, Attrs, DEFAULT_ACL};
+use crate::{ACCESS_ACL, Added, AttrChange, Attrs, DEFAULT_ACL, Level};
 
 /// The bits of a mode that give nobody but the owner anything.
 const HARMLESS: u16 = 0o1700;
@@ -24,6 +24,9 @@ pub struct AccessChange {
     pub owner: u32,
     /// Whom their author meant to let in.
     meant: Admitted,
+    /// It names a group, and [limits](Self::limit_for_new_group) what that gains. Below [`Level::BOUND_PRIVILEGES`] none does.
+    #[serde(with = "Added::<7149>")]
+    limits_new_group: bool,
 }
 
 /// Who may use a file, besides its owner.
@@ -55,9 +58,11 @@ impl Admitted {
 }
 
 impl AccessChange {
-    /// For an author who has made `changes` to turn `seen` into `meant`.
-    pub fn new(seen: &Attrs, changes: Vec<AttrChange>, meant: &Attrs) -> Self {
-        Self { changes, owner: seen.uid, meant: Admitted::by(meant) }
+    /// For an author who has made `changes` to turn `seen` into `meant`, in a fleet at `level`.
+    pub fn new(seen: &Attrs, changes: Vec<AttrChange>, meant: &Attrs, level: Level) -> Self {
+        let names_group = changes.iter().any(|change| matches!(change, AttrChange::Gid(_)));
+        let limits_new_group = names_group && level >= Level::BOUND_PRIVILEGES;
+        Self { changes, owner: seen.uid, meant: Admitted::by(meant), limits_new_group }
     }
 
     /// What it comes to for a version that has `attrs`, if the user `author` made it.
@@ -83,9 +88,8 @@ impl AccessChange {
     /// What goes with it on a file that has been [entrusted](crate::Action::Entrust): a new group gets no set-id bit that its author did not mean.
     /// The bit does nothing until the group may run the file, and a `chgrp` leaves it alone until then. So that counts too.
     pub fn limit_for_new_group(&self) -> Option<AttrChange> {
-        let names_group = self.changes.iter().any(|change| matches!(change, AttrChange::Gid(_)));
         let unmeant = [SET_GID, RUN_BY_GROUP].into_iter().find(|bit| self.meant.mode & bit == 0)?;
-        names_group.then_some(AttrChange::LimitMode(!unmeant))
+        self.limits_new_group.then_some(AttrChange::LimitMode(!unmeant))
     }
 }
 
@@ -105,11 +109,21 @@ mod tests {
     fn meeting(seen: &Attrs, roots: &Attrs, olas: &Attrs) -> [Attrs; 2] {
         [[(roots, 0), (olas, 2)], [(olas, 2), (roots, 0)]].map(|order| {
             order.into_iter().fold(seen.clone(), |mut attrs, (meant, author)| {
-                let change = AccessChange::new(seen, seen.changes_to(meant), meant);
+                let change = AccessChange::new(seen, seen.changes_to(meant), meant, Level::BOUND_PRIVILEGES);
                 attrs.apply_all(&change.changes_for(&attrs, author, None));
                 attrs
             })
         })
+    }
+
+    #[test]
+    fn a_set_id_bit_is_limited_only_from_the_level_at_which_every_release_does_that() {
+        let (seen, meant) = (Attrs::new(0o2755, 1, 20), Attrs::new(0o755, 1, 30));
+        for (level, is_limited) in [(Level(5), false), (Level(6), true)] {
+            let change = AccessChange::new(&seen, seen.changes_to(&meant), &meant, level);
+            assert_eq!(change.limit_for_new_group().is_some(), is_limited);
+            assert_eq!(crate::Privileges::of(&seen).logged_at(level).limit_for(&meant).is_some(), is_limited);
+        }
     }
 
     #[test]

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AttrChange, Attrs};
+use crate::{Added, AttrChange, Attrs, Level};
 
 /// The extended attribute that holds a file's capabilities.
 pub const CAPABILITY_XATTR: &[u8] = b"security.capability";
@@ -21,13 +21,21 @@ pub struct Privileges {
     uid: u32,
     gid: u32,
     capabilities: Option<Vec<u8>>,
+    /// Its set-id bits are only for that user and group. Below [`Level::BOUND_PRIVILEGES`] they stay with the file.
+    #[serde(with = "Added::<7148>")]
+    is_bound: bool,
 }
 
 impl Privileges {
     /// Those of a file with `attrs`.
     pub fn of(attrs: &Attrs) -> Self {
         let capabilities = attrs.xattrs.get(CAPABILITY_XATTR).cloned();
-        Self { set_id: attrs.mode & SET_ID, uid: attrs.uid, gid: attrs.gid, capabilities }
+        Self { set_id: attrs.mode & SET_ID, uid: attrs.uid, gid: attrs.gid, capabilities, is_bound: false }
+    }
+
+    /// As they are logged in a fleet at `level`.
+    pub fn logged_at(self, level: Level) -> Self {
+        Self { is_bound: self.set_id != 0 && level >= Level::BOUND_PRIVILEGES, ..self }
     }
 
     /// Whether there are none.
@@ -45,7 +53,7 @@ impl Privileges {
         let of_user = if attrs.uid == self.uid { 0 } else { SET_UID };
         let of_group = if attrs.gid == self.gid { 0 } else { SET_GID };
         let misplaced = self.set_id & (of_user | of_group);
-        (misplaced != 0).then_some(AttrChange::LimitMode(!misplaced))
+        (self.is_bound && misplaced != 0).then_some(AttrChange::LimitMode(!misplaced))
     }
 
     /// Takes all from `attrs`, and hands them back.

@@ -80,6 +80,10 @@ impl Level {
     pub const GUARDS_OF_OPENS: Self = Self(6);
     /// Adds [`crate::Action::InLayer`].
     pub const EQUAL_LAYERS: Self = Self(6);
+    /// Adds the marks on [`crate::Privileges`] and an [`crate::AccessChange`] by which a set-id bit passes to no other user or group.
+    pub const BOUND_PRIVILEGES: Self = Self(6);
+    /// Adds the rows of the entries that wait for a lock.
+    pub const WAITS_FOR_LOCKS: Self = Self(6);
 }
 
 /// What a program, or a whole site, can work with. It is in every greeting, so it never gains a field.

@@ -68,6 +68,15 @@ impl Clock {
         clock
     }
 
+    /// What is stored of it in a fleet at `level`. A release that could not read that would forget every step of the clock.
+    fn to_store_at(&self, level: Level) -> Self {
+        let Self { boot_id, earlier, offset, .. } = self.clone();
+        match level >= Level::WITNESSED_CLOCKS {
+            true => Self { told: HashSet::new(), ..self.clone() },
+            false => Self { boot_id, earlier, offset, ..Self::default() },
+        }
+    }
+
     fn store(&self, data: &Path) -> std::io::Result<()> {
         let new = data.join(FILE).with_extension("new");
         let mut file = File::create(&new)?;
@@ -201,7 +210,8 @@ pub(crate) async fn watch(node: Arc<Node>) {
     loop {
         node.trade_witnesses().await;
         node.clock.lock().note(read());
-        let clock = Clock { told: HashSet::new(), ..node.clock.lock().clone() };
+        let level = node.site.view().tree().level();
+        let clock = node.clock.lock().to_store_at(level);
         // On a full disk it is tried again.
         if clock != stored && tokio::task::block_in_place(|| clock.store(&node.data)).is_ok() {
             stored = clock;

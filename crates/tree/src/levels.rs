@@ -56,9 +56,10 @@ impl Tree<'_> {
 
     /// Takes note that the fleet has reached a level.
     pub fn note_level(&mut self, level: Level) {
-        if self.view().level() < level {
+        let former = self.view().level();
+        if former < level {
             self.txn.put(Table::Meta, LEVEL_KEY, &level);
-            if level == Level::LOGS_NAME_VERSIONS {
+            if former < Level::LOGS_NAME_VERSIONS && Level::LOGS_NAME_VERSIONS <= level {
                 self.touched.add(Event::Reshuffled);
             }
         }

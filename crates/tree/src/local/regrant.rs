@@ -113,7 +113,7 @@ impl Edited {
         if fleet.level() >= Level::SETS_OF_VALUES {
             self.seen_of(&theirs.attrs).name_replaced_values(&mut changes, ours, fleet.level());
         }
-        let change = AccessChange::new(ours, changes, ours);
+        let change = AccessChange::new(ours, changes, ours, fleet.level());
         let after = changed(&change.changes_for(&theirs.attrs, author, theirs.assumed_owner));
         let protection = |attrs: &Attrs| {
             fleet.protection(&Branch { attrs: attrs.clone(), ..theirs.clone() }, theirs.place.parent)

@@ -342,13 +342,17 @@ impl Tree<'_> {
                 .filter(|it| it.attrs != face.attrs && it.attrs.access_hash() != face.attrs.access_hash());
             match regranted {
                 Some(before) => {
-                    emit(seen, Action::SetAccess(AccessChange::new(&before.attrs, changes, &face.attrs)))
+                    let change = AccessChange::new(&before.attrs, changes, &face.attrs, view.level());
+                    emit(seen, Action::SetAccess(change))
                 }
                 None => emit(seen, Action::SetAttrs(changes)),
             }
         }
         let entrusted = slot.shown_before().filter(|_| view.level() >= Level::ENTRUSTED_VERSIONS);
-        entrusted.and_then(|before| entrustment(before, &face)).into_iter().for_each(|it| emit(seen, it));
+        entrusted
+            .and_then(|before| entrustment(before, &face, view.level()))
+            .into_iter()
+            .for_each(|it| emit(seen, it));
         (slot, Some(face))
     }
 
@@ -390,9 +394,9 @@ impl Tree<'_> {
 }
 
 /// For a file that has privileges, if its bytes, its mode or those have changed. A new mode repeats the set-id bits.
-fn entrustment(before: &Face, now: &Face) -> Option<Action> {
+fn entrustment(before: &Face, now: &Face, level: Level) -> Option<Action> {
     let meant = Some(Privileges::of(&now.attrs)).filter(|it| !it.is_empty() && !now.is_directory())?;
     let is_same = (before.seen, before.attrs.mode) == (now.seen, now.attrs.mode)
         && Privileges::of(&before.attrs) == meant;
-    (!is_same).then(|| Action::Entrust(meant.into()))
+    (!is_same).then(|| Action::Entrust(meant.logged_at(level).into()))
 }

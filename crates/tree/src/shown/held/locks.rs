@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use hawser_model::{EntryRef, Place};
+use hawser_model::{EntryRef, Level, Place};
 
 use super::watch::Blocker;
 use super::{HeldEntry, Step};
@@ -25,7 +25,7 @@ impl View<'_> {
 
     /// A lock that would freeze a part of what an entry does in such a folder.
     pub(super) fn lock_in_way_of(&self, held: &HeldEntry) -> Option<Ino> {
-        if !self.keeps_any() || held.after.units.is_empty() {
+        if !self.keeps_any() || held.after.units.is_empty() || self.level() < Level::WAITS_FOR_LOCKS {
             return None;
         }
         let lock_over = |place: &Place| self.lock_over(place).filter(|_| self.lies_in_unit(place.parent));
