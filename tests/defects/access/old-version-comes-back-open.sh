@@ -30,7 +30,7 @@ sleep 3
 control || must as 7001 chmod 755 "$S"
 control || within 60 as 7002 ls "$B" || untried "the folder was not opened"
 must lab kill skarv
-must on bergen-1 site retire skarv --yes
+must on bergen-1 site retire skarv --yes --lose-history
 within 60 sh -c "'$HAWSER' status --json --data '$(data bergen-1)' | grep -q '\"incoming_files\": 0'" || untried "the saves were not given up"
 
 for file in restored deleted; do

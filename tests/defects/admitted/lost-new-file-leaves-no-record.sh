@@ -18,7 +18,7 @@ must dd if=/dev/urandom of="$S/survey.dat" bs=1M count=32 conv=fsync
 incoming() { on bergen-1 status "$B/survey.dat" | grep -q incoming; }
 within 40 incoming || untried "the entry did not reach the office"
 must lab kill skarv
-must on bergen-1 site retire skarv --yes
+must on bergen-1 site retire skarv --yes --lose-history
 recorded() { on bergen-1 conflicts --json | grep -q survey.dat; }
 within 20 recorded || shows "survey.dat is gone, and no record names it"
 holds

@@ -18,7 +18,7 @@ must within 30 cmp "$T/survey" "$(mnt terna-1)/survey"
 must lab wipe skarv; must lab reshape terna --rate-mbit 1 --round-trip-ms 10; must lab heal
 must within 30 heard bergen; must within 30 heard oslo
 must lab stop terna; must lab reshape terna --rate-mbit 100 --round-trip-ms 10
-must on bergen-1 site retire skarv --yes; sleep 6
+must on bergen-1 site retire skarv --yes --lose-history; sleep 6
 must lab cut bergen; must lab start terna
 must within 40 cmp "$T/survey" "$O/survey"
 must lab wipe terna

@@ -16,7 +16,7 @@ must cp "$T/survey" "$S/"; must within 60 heard
 must lab cut skarv; must save "$S/later" unheard; sleep 3
 must on skarv-1 bundle export --for bergen "$T/bundle"
 must lab kill skarv
-must on bergen-1 site retire skarv --yes; must within 60 is_recorded
+must on bergen-1 site retire skarv --yes --lose-history; must within 60 is_recorded
 
 on bergen-1 bundle apply "$T/bundle" && shows "a retired site's bundle was not refused"
 within 20 cmp "$T/survey" "$B/survey" || shows "the bundle has the missing survey, and it is not back"

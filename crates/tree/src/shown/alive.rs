@@ -7,13 +7,15 @@
 //! Say that Bergen saves `survey.xyz`, and a vessel runs `gzip` on it and sails with the new bytes. The delete is
 //! [held](super::held), so Bergen goes on showing the survey. A third site that lacks it must get it too.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use hawser_model::{Content, EntryRef, Lamport, ObjectId, Seen};
-use hawser_rules::{Branch, OldVersion, Position};
+use hawser_rules::{Branch, Object, OldVersion, Position};
 
 use super::held::{Step, Stuck};
+use super::record::Record;
 use crate::{View, Want, is_lock_name};
 
 /// A version that is alive, that the puller does not ask for, and whose replacement is late.
@@ -33,11 +35,23 @@ pub struct Stranded {
     pub has_spread: bool,
 }
 
+impl Record {
+    /// The object, but for the deletes that are held. Unlike the admitted one, it knows what the primary has stored.
+    fn without_held_deletes(&self) -> Option<Cow<'_, Object>> {
+        let mut object = Cow::Borrowed(self.object.as_ref()?);
+        if let Some(admitted) = &self.admitted {
+            let branches = object.to_mut().branches.iter_mut().zip(&admitted.object.branches);
+            branches.for_each(|(logged, shown)| logged.dismissed = shown.dismissed);
+        }
+        Some(object)
+    }
+}
+
 impl View<'_> {
     /// The versions of an object that are alive, with bytes that are not shown yet. The newest come first.
     pub fn unshown_of(&self, id: ObjectId) -> Vec<OldVersion> {
         let record = self.decoded(id);
-        let Some(object) = record.admitted_object() else { return Vec::new() };
+        let Some(object) = &record.without_held_deletes() else { return Vec::new() };
         let heads = (0..object.branches.len()).map(|index| object.head(index));
         let older = self.superseded(id).filter_map(|seen| self.find(object, seen));
         let mut versions = Vec::from_iter(heads.chain(older).filter(|it| {
@@ -63,7 +77,7 @@ impl View<'_> {
 
     /// Like [`Self::is_stored`], but a delete that is held excuses nothing.
     pub fn is_stored_or_dead(&self, seen: Seen) -> bool {
-        self.decoded(seen.object).admitted_object().is_none_or(|object| self.is_stored_in(object, seen))
+        self.decoded(seen.object).without_held_deletes().is_none_or(|object| self.is_stored_in(&object, seen))
     }
 
     /// All that is stranded, the newest first. A version is late if the primary lacks it, or is out of reach.

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hawser_model::{Lamport, ObjectId, Origin, SiteId};
+use hawser_model::{Lamport, Origin, Seen, SiteId};
 use hawser_replica::Horizon;
 
 use super::class::Class;
@@ -75,7 +75,8 @@ impl Person {
 
 #[derive(Default)]
 struct Line {
-    waiting: BTreeMap<(u64, ObjectId), Wanted>,
+    /// A site that has been restored gives its next save of a file the age of the one that it has lost.
+    waiting: BTreeMap<(u64, Seen), Wanted>,
     waiting_bytes: u64,
     load_bytes: u64,
     floods_until: Duration,
@@ -108,7 +109,7 @@ impl Fresh {
     /// The class in which `wanted` passes the backlog, if it does. The horizon takes no save out of its line.
     pub fn class_of(&self, wanted: &Wanted) -> Option<Class> {
         let person = Person::of(wanted)?;
-        let is_waiting = |line: &Line| line.waiting.contains_key(&(age(wanted), wanted.seen.object));
+        let is_waiting = |line: &Line| line.waiting.contains_key(&(age(wanted), wanted.seen));
         let is_fresh = !self.is_backlog(wanted) || self.lines.get(&person).is_some_and(is_waiting);
         is_fresh.then_some(person.tier.class())
     }
@@ -117,7 +118,7 @@ impl Fresh {
     pub fn push(&mut self, now: Duration, wanted: Wanted) -> Vec<Wanted> {
         let Some(person) = self.class_of(&wanted).and(Person::of(&wanted)) else { return vec![wanted] };
         let line = self.lines.entry(person).or_default();
-        if line.waiting.insert((age(&wanted), wanted.seen.object), wanted).is_none() {
+        if line.waiting.insert((age(&wanted), wanted.seen), wanted).is_none() {
             line.waiting_bytes += cost_bytes(&wanted);
         }
         if line.waiting_bytes > LINE_BYTES {

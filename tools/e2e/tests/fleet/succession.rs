@@ -186,7 +186,8 @@ fn a_retired_site_is_refused_and_waited_for_no_more_and_its_work_can_be_rescued(
     assert_refused(run(&lab, "bergen", "site retire bergen --yes"), "is this site");
     assert!(String::from_utf8_lossy(&run(&lab, "bergen", "site retire skarv").stdout).contains("1 file(s)"));
     assert_eq!(lab.status("bergen").unwrap().peers.len(), 2);
-    succeeded(run(&lab, "bergen", "site retire skarv --yes"));
+    assert_refused(run(&lab, "bergen", "site retire skarv --yes"), "the newest version of survey");
+    succeeded(run(&lab, "bergen", "site retire skarv --yes --lose-history"));
     for site in ["oslo", "bergen"] {
         lab.wait(site, &["--allow-missing"], PATIENCE).unwrap();
         assert_refused(run(&lab, site, "wait --timeout 60"), "is missing: survey");

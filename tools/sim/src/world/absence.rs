@@ -29,7 +29,8 @@ impl World {
             ensure!(
                 tree.listing() == first.listing(),
                 Convergence,
-                "site {site} shows {tree}, and another {first}"
+                "site {site} shows {tree}, and another {first}. It seeks {:?}",
+                self.view(site).stranded(true)
             );
         }
         Ok(())

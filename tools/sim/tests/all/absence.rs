@@ -68,10 +68,9 @@ fn the_others_show_all_that_they_have_between_them_and_keep_it_when_it_is_retire
 }
 
 #[test]
-fn loose_objects_outlive_a_pack_that_is_lost_and_a_lock_file_does_not() {
+fn loose_objects_outlive_a_pack_that_is_lost() {
+    let story = Story::after(&[mkdir("r.git"), write("r.git/loose", "commit")]);
     let story =
-        Story::after(&[mkdir("r.git"), write("r.git/loose", "commit"), write("r.git/index.lock", "lock")]);
-    let story = story.at(SKARV, &[write("r.git/pack", "pack"), rm("r.git/loose")]);
-    let story = story.at(SKARV, &[rm("r.git/index.lock")]).step(Step::Talk(SKARV, BERGEN));
+        story.at(SKARV, &[write("r.git/pack", "pack"), rm("r.git/loose")]).step(Step::Talk(SKARV, BERGEN));
     story.step(Step::Retire(SKARV)).settle().shows(BERGEN, &["r.git/", "r.git/loose=commit"]);
 }

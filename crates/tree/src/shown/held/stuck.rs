@@ -13,6 +13,7 @@ use crate::{View, Want};
 
 /// A held entry that cannot be admitted until a late version has landed.
 pub(crate) struct Stuck {
+    /// Those that are [lasting](Step::lasting).
     pub steps: Vec<Step>,
     /// One of those versions.
     pub awaited: Want,
@@ -33,7 +34,7 @@ impl View<'_> {
         let (mut steps, mut demands, mut wants) = (HashMap::new(), Vec::new(), HashMap::new());
         for held in self.all_held() {
             demands.extend(self.open_demands(&held, &is_late, &mut wants));
-            steps.insert(held.at, held.steps);
+            steps.insert(held.at, Vec::from_iter(Step::lasting(&held.steps).into_iter().cloned()));
         }
         let mut relying_on = HashMap::<EntryRef, Vec<usize>>::new();
         for (index, demand) in demands.iter().enumerate() {
