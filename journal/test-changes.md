@@ -876,3 +876,10 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 | The reference, for a version that a lasting record keeps | A successor that the site has shown goes on hiding it after being forgotten. The reference had expected a restored site to show bytes that it had long replaced | Accepted, by a reader. The old reference demanded a step back, and the comparison is still exact |
 | `Terminates` | Its 120 s leave out the time that the seed's thread waits for a processor. One that sleeps fails as before, and a new test has one spin | Accepted, by a reader. The limit is there for endless loops and deadlocks, and both still use it up |
 | The reference, for a directory that has yielded | It stays behind the file whose name it wants, as it did before logs were sorted by their standing. Three older tests of thefts demand that | Accepted, by a reader. It restores a rule, and the comparison is still exact |
+
+## Retiring a site whose saves are only announced
+
+| Test | Change | Verdict |
+|---|---|---|
+| `lost-new-file-leaves-no-record`, `old-version-comes-back-open`, `retired-sites-bundle-brings-no-missing-save`, `relayed-save-is-given-up-behind-cut` | Each retired a silent site with an incoming save, which the manual says is refused, and now is. They pass `--lose-history`, and demand all that they did | |
+| `a_retired_site_is_refused_and_waited_for_no_more…` | Likewise. It first demands the refusal, with the file's name | |
