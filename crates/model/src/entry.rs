@@ -149,7 +149,9 @@ impl Entry {
             Action::SetAttrs(changes) | Action::SetAccess(AccessChange { changes, .. }) => {
                 require(changes.iter().all(|change| change.is_valid()), EntryError::Attrs)
             }
-            Action::Conceal(barriers) | Action::Confine(barriers) => {
+            Action::Conceal(barriers)
+            | Action::Confine(barriers)
+            | Action::SameAs { behind: barriers, .. } => {
                 require(barriers.len() <= MAX_BARRIERS, EntryError::Attrs)
             }
             Action::Lapse(lapses) => require(lapses.len() <= MAX_BARRIERS, EntryError::Attrs),
@@ -180,6 +182,7 @@ impl Entry {
             | Action::Entrust(_)
             | Action::WrittenBy { .. }
             | Action::InLayer(_)
+            | Action::BackedUp { .. }
             | Action::NoteLoss { .. }
             | Action::Stored
             | Action::Dropped

@@ -225,8 +225,23 @@ pub enum Action {
     /// These barriers have stopped protecting what is in the directory, though some of that may still say that it relies on them.
     /// A timestamp that is later than the entry's own stands for that.
     Lapse(Lapses),
-    /// The version is a part of a shapefile, and this is a hash of all its parts. Though it is kept [apart](Self::Claim), it merges with the same part of an equal one.
+    /// The version is a part of a shapefile, and this is a hash of all its parts. It merges with the same part of an equal one, and with nothing else.
     InLayer([u8; 16]),
+    /// Nobody wrote the version that the last [`Self::Write`] has made from the one seen. It has the same bytes, and is concealed whenever those are.
+    SameAs {
+        /// The new version.
+        version: VersionId,
+        /// What a [`Self::Conceal`] of the version seen would name. These do not reach the new one.
+        behind: Barriers,
+    },
+    /// The file has just been deleted, since it goes on under a backup's name. If another site has changed who may use it meanwhile,
+    /// the primary closes the backup as far.
+    BackedUp {
+        /// The file that it goes on as.
+        backup: ObjectId,
+        /// The [`Attrs::access_hash`] seen.
+        access: [u8; 16],
+    },
 }
 
 /// What an [`Action::Absent`] says. Each says more than the one before.

@@ -78,8 +78,8 @@ impl Level {
     pub const LAPSES: Self = Self(6);
     /// Adds the guards that a save brings along from the open of its file.
     pub const GUARDS_OF_OPENS: Self = Self(6);
-    /// Adds [`crate::Action::InLayer`].
-    pub const EQUAL_LAYERS: Self = Self(6);
+    /// Adds [`crate::Action::InLayer`], [`crate::Action::SameAs`] and [`crate::Action::BackedUp`].
+    pub const CARRIED_VERSIONS: Self = Self(6);
     /// Adds the marks on [`crate::Privileges`] and an [`crate::AccessChange`] by which a set-id bit passes to no other user or group.
     pub const BOUND_PRIVILEGES: Self = Self(6);
     /// Adds the rows of the entries that wait for a lock.

@@ -35,7 +35,18 @@ pub(crate) fn is_ashore(view: &View, rows: &dyn Rows, seen: Seen, shown: &Place)
 /// Likewise, for a caller that has read the `committed` state, which has all the forks.
 fn is_ashore_by(committed: Option<&Object>, view: &View, rows: &dyn Rows, seen: Seen, shown: &Place) -> bool {
     is_proven(committed, view, seen, shown)
+        || originals(view, seen).any(|original| is_proven(committed, view, original, shown))
         || words(rows, seen.object).contains(&(seen, shown.clone())) && may_keep_word(committed, view, seen)
+}
+
+/// The versions that one only [carries](hawser_model::Action::SameAs), the latest first. One that has claimed its name is a change.
+fn originals<'v>(view: &'v View, seen: Seen) -> impl Iterator<Item = Seen> + 'v {
+    let object = view.object(seen.object);
+    let original = move |seen: &Seen| {
+        let version = view.find(object.as_ref()?, *seen)?.version;
+        Some(Seen { version: *version.same_as.filter(|_| version.claim != version.lamport)?, ..*seen })
+    };
+    std::iter::successors(Some(seen), original).skip(1)
 }
 
 /// Ends a command that has touched `objects`, and began with the rows `before`.

@@ -40,6 +40,8 @@ pub(crate) struct Writer {
     is_for_call: bool,
     /// Objects that a commit may have left alive without their newest bytes.
     pub perhaps_lost: BTreeSet<ObjectId>,
+    /// At the primary, files whose backups a commit may have left more open than they are themselves.
+    perhaps_closed: BTreeSet<ObjectId>,
 }
 
 impl Writer {
@@ -54,6 +56,7 @@ impl Writer {
             parts: Vec::new(),
             is_for_call: false,
             perhaps_lost: BTreeSet::new(),
+            perhaps_closed: BTreeSet::new(),
             tail: Tail::default(),
             agenda: Agenda::default(),
             is_primary: view.is_primary(),
@@ -76,6 +79,11 @@ impl Writer {
             let committed = committed_state(&tree.view(), tree.rows(), replaced.object);
             let ops = committed.map(|object| tree.view().putting_back(&object, replaced, &by));
             self.write_all(tree, &ops.unwrap_or_default());
+        }
+        // A backup may have been renamed in turn. Rights only narrow, so that ends.
+        while let Some(id) = self.perhaps_closed.pop_first().filter(|_| tree.view().is_primary()) {
+            let ops = tree.view().closing_of_backups(id);
+            self.write_all(tree, &ops);
         }
         // Only on a committed outcome, since a tentative one may yet turn out otherwise.
         for id in std::mem::take(&mut self.perhaps_lost) {
@@ -259,6 +267,10 @@ impl Writer {
             _ => op.action.may_revive() && id.origin.site == site,
         };
         self.perhaps_lost.extend(entry.ops.iter().filter(may_lose).map(|op| op.seen.object));
+        let may_close =
+            |op: &&Op| op.action.changes_attributes() || matches!(op.action, Action::BackedUp { .. });
+        let closing = entry.ops.iter().filter(|_| self.is_primary).filter(may_close);
+        self.perhaps_closed.extend(closing.map(|op| op.seen.object));
         if let Some(run) = held.run {
             self.leave_run(tree, run, id);
         }

@@ -6,16 +6,16 @@
 //! are made unique when they are listed.
 
 use hawser_model::{
-    Absence, Action, Added, AttrChange, Csn, Entry, Keeper, Lamport, MAX_BARRIERS, ObjectId, Op, Seen,
-    VersionId,
+    Absence, Action, Added, AttrChange, Csn, Entry, Keeper, Lamport, ObjectId, Op, Seen, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::attributes::{entrust, note_if_set_aside, set_attrs};
+use crate::carried::{carry, conceal};
 use crate::deletes::{absorb, delete, revive};
 use crate::moves::{Move, guard, leave_trail, lies_in, relocate};
 use crate::object::{
-    Arrival, Aside, Branch, Doubt, Note, NoteKind, Object, OldVersion, Stamp, Trail, Version,
+    Arrival, Aside, Backup, Branch, Doubt, Note, NoteKind, Object, OldVersion, Stamp, Trail, Version,
 };
 use crate::saves::{advance, fork, version};
 use crate::{forget, unread};
@@ -294,14 +294,19 @@ pub fn apply(
             branch.aside = Some(Box::new(Aside { depth: seen.version.depth, to: to.clone(), by }));
             Ok(Outcome::Applied)
         }
-        Action::Conceal(_) | Action::Confine(_) if branch.head.id != seen.version.id => {
+        Action::Conceal(barriers) => Ok(conceal(object, &seen, barriers, is_forgotten)),
+        Action::SameAs { .. } | Action::BackedUp { .. } if is_forgotten => Ok(Outcome::AlreadyDone),
+        Action::SameAs { version, .. } if version.origin != context.arrival.origin => {
             Ok(Outcome::AlreadyDone)
         }
-        Action::Conceal(barriers) => {
-            let room = MAX_BARRIERS.saturating_sub(branch.head.concealed_by.len());
-            branch.head.concealed_by.extend(barriers.iter().take(room));
+        Action::SameAs { version, behind } => {
+            Ok(carry((op.seen.object, object), seen, (*version, behind), around))
+        }
+        &Action::BackedUp { backup, access } => {
+            branch.backup = Some(Box::new(Backup { of: seen.version.id, access, file: backup }));
             Ok(Outcome::Applied)
         }
+        Action::Confine(_) if branch.head.id != seen.version.id => Ok(Outcome::AlreadyDone),
         Action::Confine(barriers) => {
             branch.head.confined_to = barriers.clone();
             Ok(Outcome::Applied)

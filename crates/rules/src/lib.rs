@@ -8,6 +8,7 @@ mod apply;
 mod ascent;
 mod attributes;
 mod backup_name;
+mod carried;
 mod deletes;
 mod forget;
 mod guarding;

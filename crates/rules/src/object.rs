@@ -92,6 +92,20 @@ pub struct Branch {
     /// Once it has been [entrusted](hawser_model::Action::Entrust), the privileges that its last save took away.
     #[serde(with = "Added::<7132>")]
     pub withheld: Option<Box<Privileges>>,
+    /// The last [`hawser_model::Action::BackedUp`].
+    #[serde(with = "Added::<5532>")]
+    pub backup: Option<Box<Backup>>,
+}
+
+/// A version that was renamed to a backup's name, and goes on as a file of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backup {
+    /// The version.
+    pub of: VersionId,
+    /// Its [`Attrs::access_hash`], as whoever renamed it saw that.
+    pub access: [u8; 16],
+    /// That file.
+    pub file: ObjectId,
 }
 
 /// A version that was renamed to make way for its successor, and goes on as a file of its own.
@@ -185,6 +199,9 @@ pub struct Version {
     /// See [`hawser_model::Action::InLayer`].
     #[serde(with = "Added::<7146>")]
     pub layer: Option<Box<[u8; 16]>>,
+    /// The version that it was made from, if it only [carries](hawser_model::Action::SameAs) that one's bytes.
+    #[serde(with = "Added::<5531>")]
+    pub same_as: Option<Box<VersionId>>,
 }
 
 /// A version, and the branch that it is on.
@@ -323,6 +340,7 @@ impl Object {
             lapsed: false,
             repeat_of: None,
             layer: None,
+            same_as: None,
         };
         Self { branches: vec![Branch::new(place, arrival, Attrs::new(0o755, uid, gid), head)] }
     }
@@ -449,6 +467,7 @@ impl Branch {
             renamed_from: None,
             unread: Vec::new(),
             withheld: None,
+            backup: None,
         }
     }
 
@@ -549,6 +568,11 @@ impl Version {
     /// Who wrote its bytes. Whoever saved it may only have kept them.
     pub fn writer(&self) -> Stamp {
         self.written_by.as_deref().copied().unwrap_or(self.by)
+    }
+
+    /// The user who is known to have had its bytes. Whoever has only carried them along may never have been let near them.
+    pub fn holder(&self) -> u32 {
+        if self.same_as.is_some() { self.writer().uid } else { self.by.uid }
     }
 
     /// Whether its bytes were let go because it was deleted, and the primary has not had them since.

@@ -30,6 +30,7 @@ pub(crate) fn version(
         lapsed: false,
         repeat_of: None,
         layer: None,
+        same_as: None,
     }
 }
 

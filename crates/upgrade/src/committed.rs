@@ -138,6 +138,7 @@ fn version(
         lapsed: false,
         repeat_of: None,
         layer,
+        same_as: None,
     }
 }
 

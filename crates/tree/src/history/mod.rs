@@ -186,7 +186,7 @@ impl View<'_> {
                 let is_reachable = *reachable
                     .entry(old.parent)
                     .or_insert_with(|| self.attrs_above(old.parent).all(|dir| reader.may(&dir, SEARCH)));
-                let is_involved = old.version.by.uid == reader.uid
+                let is_involved = old.version.holder() == reader.uid
                     || matches!(standing, Standing::Deleted(by) if by.uid == reader.uid);
                 let is_owner = reader.uid == attrs.uid;
                 let is_readable = is_owner

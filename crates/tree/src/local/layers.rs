@@ -1,10 +1,14 @@
 //! Shapefiles, whose parts make one layer: row 7 of `wrecks.dbf` describes shape 7 of `wrecks.shp`.
 //!
-//! **An entry that saves one part saves them all.** Each of those versions claims its name, and merges with no other entry's.
-//! So if two sites change a layer, every part forks, one site's parts keep all the names, and the other's are a whole copy.
-//! Each part also has a hash of them all, so two layers that are equal throughout merge.
+//! **An entry that saves one part saves them all.** So if two sites change a layer, every part forks, the first site's parts
+//! keep all the names, and the other's are a whole copy. Each part has a hash of them all, and merges only if two layers are
+//! equal throughout. An index is made from the other parts, by programs that only look, and saves nothing else.
+//!
+//! The parts that nobody has touched are only [carried](hawser_model::Action::SameAs). They claim their names if a save of
+//! some part would, and then all do. Below [`Level::CARRIED_VERSIONS`] nothing but a claim keeps equal parts apart, so they
+//! always claim, and a part that is withheld is left as it is.
 
-use hawser_model::{Level, Name, Place, codec};
+use hawser_model::{Level, Name, ObjectId, Place, codec};
 use hawser_rules::split_extension;
 
 use super::edit::{Edit, SlotRef};
@@ -13,6 +17,12 @@ use crate::view::{Directory, Thing};
 
 /// The shapes come first. Then their index, their rows, their projection and encoding, and indexes that would mislead beside other shapes.
 const PARTS: [&[u8]; 8] = [b".shp", b".shx", b".dbf", b".prj", b".cpg", b".qix", b".sbn", b".sbx"];
+const FIRST_INDEX: usize = 5;
+
+/// Whether it is the name of one of those indexes.
+pub(super) fn is_index(name: &Name) -> bool {
+    PARTS[FIRST_INDEX..].iter().any(|part| part.eq_ignore_ascii_case(split_extension(name.as_bytes()).1))
+}
 
 /// Whether a file of this name may be a part of a layer.
 pub(crate) fn may_be_part_of_layer(name: &Name) -> bool {
@@ -36,7 +46,7 @@ impl Edit<'_, '_> {
         let saved = slots.filter_map(|slot| {
             let now =
                 slot.public().filter(|now| now.saved_at == DRAFT && slot.is_ripe() && !now.is_directory())?;
-            parts_of_layer(&now.place)
+            parts_of_layer(&now.place).filter(|_| !is_index(&now.place.name))
         });
         let mut layers = Vec::from_iter(saved.filter(|parts| self.tree.view().file_at(&parts[0]).is_some()));
         layers.sort_by_key(|parts| (parts[0].parent, parts[0].name.clone()));
@@ -47,7 +57,8 @@ impl Edit<'_, '_> {
 
     fn save_layer(&mut self, parts: &[Place]) {
         let (mut slots, mut bodies) = (Vec::new(), Vec::new());
-        let mut may_merge = self.tree.view().level() >= Level::EQUAL_LAYERS;
+        let may_carry = self.tree.view().level() >= Level::CARRIED_VERSIONS;
+        let (mut may_merge, read_with) = (true, self.parts_to_come_back());
         for (index, place) in parts.iter().enumerate() {
             let view = self.tree.view();
             let Some((dir, part)) = view.directory_of(place.parent).zip(view.file_at(place)) else {
@@ -55,15 +66,38 @@ impl Edit<'_, '_> {
             };
             // A save must not make a conflict copy that is here vanish.
             may_merge &= view.things(&dir, &view.key(&place.name)).len() == 1;
-            let saved = self.save_with_layer(&dir, &part);
+            let is_left = read_with.contains(&part.leader().seen.object)
+                || !may_carry && view.is_withheld(&view.item(&part));
+            let saved = if is_left { Vec::new() } else { self.save_with_layer(&dir, &part) };
             may_merge &=
                 saved.len() == part.faces.len() && saved.iter().all(|it| self.slot(*it).hold.is_none());
             bodies.push((index as u8, part.leader().body.clone()));
             slots.extend(saved);
         }
-        let hash =
-            *blake3::hash(&codec::encode(&bodies)).as_bytes().first_chunk().expect("a hash has 32 bytes");
-        slots.into_iter().for_each(|slot| self.face(slot).layer = may_merge.then(|| Box::new(hash)));
+        let hash = may_carry.then(|| {
+            let unique = (!may_merge).then(|| self.tree.header.next_version());
+            *blake3::hash(&codec::encode(&(bodies, unique)))
+                .as_bytes()
+                .first_chunk()
+                .expect("a hash has 32 bytes")
+        });
+        let claims = !may_carry || slots.iter().any(|slot| self.face(*slot).claim == DRAFT);
+        for slot in slots {
+            let face = self.face(slot);
+            face.layer = hash.map(Box::new);
+            if claims {
+                (face.claim, face.apart) = (DRAFT, true);
+            }
+        }
+    }
+
+    /// The files of which the draft's [stale saves](super::stale_layers) will carry an earlier version.
+    fn parts_to_come_back(&self) -> Vec<ObjectId> {
+        let slots = self.records.iter().flat_map(|(_, record)| &record.sketch).flat_map(|it| &it.slots);
+        slots
+            .flat_map(|slot| self.tree.view().parts_read_with(slot))
+            .map(|(_, seen, _)| seen.object)
+            .collect()
     }
 
     /// Returns the slots in which the draft now has a new version of it.
@@ -85,10 +119,6 @@ impl Edit<'_, '_> {
         }
         // The save may have absorbed some of those that had merged.
         slots.retain(|slot| self.slot(*slot).now.as_ref().is_some_and(|face| face.saved_at == DRAFT));
-        for slot in &slots {
-            let face = self.face(*slot);
-            (face.claim, face.apart) = (DRAFT, true);
-        }
         slots
     }
 }

@@ -39,6 +39,7 @@ mod seal;
 mod silence;
 pub(crate) mod sketch;
 mod stale;
+mod stale_layers;
 mod stall;
 mod supplanted;
 mod twins;

@@ -6,12 +6,13 @@
 //!
 //! - `mv draft hull` is a delete and a move, with an [`Action::Replace`]. If the move is skipped, the primary puts `hull` back.
 //! - `mv hull hull.old` is [a delete and a new file](Tree::make_backups), with an [`Action::RenamedFrom`].
+//!   Its [`Action::BackedUp`] has the primary close `hull.old` if another site has closed `hull` meanwhile.
 
-use hawser_model::{Action, Level, Op, Seen};
+use hawser_model::{Action, AttrChange, Level, ObjectId, Op, Seen, holds_values};
 
 use super::sketch::{Before, Slot};
 use crate::shown::face::Face;
-use crate::{Arrival, Object, Tree, View};
+use crate::{Arrival, Branch, Object, Tree, View};
 
 /// A slot of a draft that is being sealed, and the face that the entry gives it.
 pub(super) type Sealed = (Slot, Option<Face>);
@@ -32,9 +33,12 @@ impl View<'_> {
                     let original = deleted
                         .iter()
                         .find(|(slot, was)| slot.backups.contains(&face.ino) && was.body == face.body);
+                    let Some((_, was)) = original else { continue };
+                    ops.push(Op { seen: face.seen, action: Action::RenamedFrom(was.seen) });
+                    let action =
+                        Action::BackedUp { backup: face.seen.object, access: was.attrs.access_hash() };
                     ops.extend(
-                        original
-                            .map(|(_, was)| Op { seen: face.seen, action: Action::RenamedFrom(was.seen) }),
+                        (self.level() >= Level::CARRIED_VERSIONS).then_some(Op { seen: was.seen, action }),
                     );
                 }
                 Before::Shown(before) if before.place != face.place => {
@@ -68,6 +72,29 @@ impl View<'_> {
         };
         let put_back = Op { seen: replaced, action: Action::PutBack { deleted_at: deletion.lamport } };
         [put_back].into_iter().chain(self.closing_of_reinstated(replaced)).collect()
+    }
+
+    /// What cuts the backups of a file down to its own rights, if those have been changed by a site that had not seen the rename.
+    pub fn closing_of_backups(&self, id: ObjectId) -> Vec<Op> {
+        let (record, mut ops) = (self.decoded(id), Vec::new());
+        let Some(object) = &record.object else { return ops };
+        for backup in object.branches.iter().filter_map(|branch| branch.backup.as_deref()) {
+            let rights =
+                self.find(object, Seen { object: id, version: backup.of }).map(|it| object.attrs_of(&it));
+            let Some(rights) = rights.filter(|it| it.access_hash() != backup.access) else { continue };
+            // Only a file that says so itself is this one's backup.
+            let file = self
+                .object(backup.file)
+                .filter(|_| self.renamed_from(backup.file).is_some_and(|it| it.object == id));
+            for Branch { head, attrs, .. } in file.into_iter().flat_map(|file| file.branches) {
+                let mut changes = attrs.changes_to(&attrs.no_wider_than(&rights));
+                changes
+                    .retain(|change| !matches!(change, AttrChange::Xattr { name, .. } if holds_values(name)));
+                let seen = Seen { object: backup.file, version: head.id };
+                ops.extend((!changes.is_empty()).then_some(Op { seen, action: Action::SetAttrs(changes) }));
+            }
+        }
+        ops
     }
 }
 

@@ -132,7 +132,10 @@ impl View<'_> {
             },
             (Resolution::KeepBoth(name), true, _) => {
                 self.require_unconnected(&item)?;
-                let by = self.author_of(conflict);
+                // The parts of a layer were written at different times, and must keep one stem.
+                let copy = self.thing(item.ino)?;
+                let by =
+                    if copy.leader().is_in_layer() { copy.leader().author } else { self.author_of(conflict) };
                 let site = self.member(by.site).map_or(by.site.to_string(), |it| it.name.to_string());
                 let name = name.clone().unwrap_or(attributed_name(&contested.name, &site, by.time()));
                 let beside = At { dir: at.dir, name };

@@ -124,6 +124,7 @@ impl Tree<'_> {
         ops.extend(self.view().ties_of_renames(&all));
         ops.extend(self.view().credits(&all));
         ops.extend(self.view().ties_of_repeats(&all));
+        ops.extend(self.carry_parts_read(&all));
         // What is still held goes on as a draft. That comes first, since the entry says which drafts have ended.
         let held = sealed.iter().filter(|(_, slots)| slots.iter().any(|(slot, _)| slot.hold.is_some()));
         let (objects, uid) = (Vec::from_iter(held.map(|(object, _)| *object)), draft.uid);
@@ -250,7 +251,8 @@ impl Tree<'_> {
                 for Note { by, .. } in before.notes.iter().filter(|note| !face.notes.contains(note)) {
                     emit(before.seen, Action::Close { site: by.site, seconds: by.seconds });
                 }
-                if before.seen != seen {
+                let is_carried = face.layer.is_some() && (&before.body, before.mtime) == (&face.body, mtime);
+                if before.seen != seen && !is_carried {
                     view.concealment(before).into_iter().for_each(|op| emit(op.seen, op.action));
                 }
                 let backups = slot.backups.extract_if(.., |_| before.seen != seen);
@@ -290,6 +292,10 @@ impl Tree<'_> {
                 }
                 if before.seen != seen {
                     emit(before.seen, write);
+                    if is_carried {
+                        let behind = view.barriers_concealing(before);
+                        emit(before.seen, Action::SameAs { version: seen.version, behind });
+                    }
                     let guarded = view.place_of_twin(before, &place).unwrap_or(place.clone());
                     let guard = view.guard_for_save(before.seen, &guarded, !before.attrs.same_access(&attrs));
                     guard.into_iter().for_each(|guard| emit(seen, guard));

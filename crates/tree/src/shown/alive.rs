@@ -49,7 +49,7 @@ impl Record {
 
 impl View<'_> {
     /// The versions of an object that are alive, with bytes that are not shown yet. The newest come first.
-    pub fn unshown_of(&self, id: ObjectId) -> Vec<OldVersion> {
+    fn unshown_of(&self, id: ObjectId) -> Vec<OldVersion> {
         let record = self.decoded(id);
         let Some(object) = &record.without_held_deletes() else { return Vec::new() };
         let heads = (0..object.branches.len()).map(|index| object.head(index));
@@ -87,8 +87,9 @@ impl View<'_> {
         }
         let is_late = |want: &Want| !want.stored || !is_primary_in_reach;
         let stuck = self.stuck(is_late);
-        let mut objects = BTreeMap::new();
-        for Stuck { steps, awaited } in stuck.values() {
+        let (mut objects, mut needed) = (BTreeMap::new(), BTreeMap::<ObjectId, BTreeSet<Seen>>::new());
+        for Stuck { steps, needs, awaited } in stuck.values() {
+            needs.iter().for_each(|seen| _ = needed.entry(seen.object).or_default().insert(*seen));
             objects.extend(steps.iter().map(|step| (step.seen().object, awaited.clone())));
         }
         let has_past = |seen: &Seen| seen.version != seen.object.0;
@@ -102,7 +103,12 @@ impl View<'_> {
         for (object, awaited) in objects {
             let record = self.decoded(object);
             let Some(logged) = &record.object else { continue };
-            for OldVersion { branch, version, .. } in self.passed_over(object, &stuck, is_late) {
+            // A held move may bring back a file that is deleted both before and after it.
+            let mut versions = self.unshown_of(object);
+            let mut needed = needed.remove(&object).unwrap_or_default();
+            versions.iter().for_each(|it| _ = needed.remove(&Seen { object, version: it.version.id }));
+            versions.extend(needed.into_iter().filter_map(|seen| self.find(logged, seen)));
+            for OldVersion { branch, version, .. } in self.passed_over(object, versions, &stuck, is_late) {
                 stranded.extend(version.body.bytes_apart().map(|content| Stranded {
                     seen: Seen { object, version: version.id },
                     content,
@@ -119,14 +125,15 @@ impl View<'_> {
         stranded
     }
 
-    /// The unshown versions of an object that are neither here nor sought, and that nothing will replace in good time.
+    /// Those of an object's `versions` that are neither here nor sought, and that nothing will replace in good time.
     fn passed_over(
         &self,
         id: ObjectId,
+        mut versions: Vec<OldVersion>,
         stuck: &BTreeMap<EntryRef, Stuck>,
         is_late: impl Fn(&Want) -> bool,
     ) -> Vec<OldVersion> {
-        let (record, sought, mut versions) = (self.decoded(id), self.sought_of(id), self.unshown_of(id));
+        let (record, sought) = (self.decoded(id), self.sought_of(id));
         let Some(object) = &record.object else { return Vec::new() };
         let is_here = |it: &OldVersion| record.landed.iter().any(|landed| landed.version == it.version.id);
         let want_for = |it: &OldVersion| sought.iter().find(|want| want.seen.version == it.version.id);
@@ -156,7 +163,7 @@ impl View<'_> {
         let objects = HashSet::<_>::from_iter(lost.iter().map(|seen| seen.object));
         let stuck = self.stuck(|want| !want.stored && objects.contains(&want.seen.object));
         let (hiding, mut files) = (hiding_others(&stuck), BTreeSet::new());
-        for (entry, Stuck { steps, awaited }) in &stuck {
+        for (entry, Stuck { steps, awaited, .. }) in &stuck {
             for seen in steps.iter().filter(|step| matches!(step, Step::Removes(..))).map(Step::seen) {
                 let is_deleted_by_it = |branch: &Branch| {
                     branch

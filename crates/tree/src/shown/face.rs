@@ -8,6 +8,7 @@ use hawser_model::{
 use hawser_rules::{Arrival, Note, Object, OldVersion, Stamp};
 use serde::{Deserialize, Serialize};
 
+use crate::local::layers::may_be_part_of_layer;
 use crate::{Ino, LogNote};
 
 /// The timestamp of whatever is still a draft: later than any entry, until it is sealed.
@@ -134,7 +135,13 @@ impl Face {
             && self.attrs.admits_the_same(&other.attrs)
             && self.attrs.xattrs.get(DEFAULT_ACL) == other.attrs.xattrs.get(DEFAULT_ACL)
             && self.kept == other.kept
-            && (self.layer.is_some() && self.layer == other.layer || self.keeps_company_with(other))
+            && self.layer == other.layer
+            && (self.layer.is_some() || self.keeps_company_with(other))
+    }
+
+    /// Whether it was saved together with the other parts of a shapefile.
+    pub fn is_in_layer(&self) -> bool {
+        (self.apart || self.layer.is_some()) && may_be_part_of_layer(&self.place.name)
     }
 
     fn keeps_company_with(&self, other: &Self) -> bool {

@@ -169,9 +169,15 @@ impl View<'_> {
 
     /// What goes before a delete of the version `old`, or a save over it, if that is behind any barrier.
     pub(crate) fn concealment(&self, old: &Face) -> Option<Op> {
+        let barriers = self.barriers_concealing(old);
+        (!barriers.is_empty()).then_some(Op { seen: old.seen, action: Action::Conceal(barriers) })
+    }
+
+    /// The barriers that such an operation names.
+    pub(crate) fn barriers_concealing(&self, old: &Face) -> Barriers {
         let mut barriers = self.barriers_needed(old.place.parent);
         barriers.extend(old.attrs.file_barrier().filter(|_| old.body.kind() == Kind::File));
-        (!barriers.is_empty()).then_some(Op { seen: old.seen, action: Action::Conceal(barriers) })
+        barriers
     }
 
     /// Whether the version that a file shows has been saved over behind a barrier which no longer protects it.
@@ -196,7 +202,7 @@ impl View<'_> {
         directory: ObjectId,
         reader: Reader,
     ) -> bool {
-        has_passed(reader, &self.fallen_barriers(version, attrs, directory), version.by.uid)
+        has_passed(reader, &self.fallen_barriers(version, attrs, directory), version.holder())
     }
 
     /// The barriers behind which a version was deleted, saved over or confined, and which do not protect a file with `attrs` in `directory`.
@@ -218,7 +224,7 @@ impl View<'_> {
     pub fn attrs_for_reuse(&self, version: &Version, attrs: Attrs, directory: ObjectId) -> Attrs {
         let fallen = self.fallen_barriers(version, &attrs, directory);
         match version.body.kind() {
-            Kind::File => kept_private(attrs, &fallen, version.by.uid),
+            Kind::File => kept_private(attrs, &fallen, version.holder()),
             _ => attrs,
         }
     }

@@ -13,7 +13,6 @@ use std::sync::Arc;
 use hawser_model::{Attrs, Content, Name, ObjectId, Origin, Seen, VersionId};
 
 use super::{Standing, View};
-use crate::local::layers::may_be_part_of_layer;
 use crate::shown::conflict_name::{self, Label, Original};
 use crate::shown::face::Face;
 use crate::shown::index::{Tenant, name_key};
@@ -250,7 +249,7 @@ impl View<'_> {
             site: &site,
             time: from.time(),
             // Programs find the parts of a layer by their common stem.
-            line: match face.apart && may_be_part_of_layer(&face.place.name) {
+            line: match face.is_in_layer() {
                 true => VersionId { origin: Origin { site: from.site, nonce: 0 }, serial: 0 },
                 false => face.line,
             },

@@ -106,6 +106,8 @@ struct Version {
     apart: bool,
     /// Or with the same part of a shapefile that has this hash too.
     layer: Option<[u8; 16]>,
+    /// Nobody wrote it: it has the bytes of its parent.
+    is_carried: bool,
     dismissed_by: Option<Deed>,
     /// It was dismissed by a save, and not by a delete.
     absorbed: bool,
@@ -230,10 +232,14 @@ impl Reference {
     }
 
     /// Whether the committed entries alone have a version at `place`.
-    /// If it `is_held_back` there, it is enough that they had it there before a move.
+    /// If it `is_held_back` there, it is enough that they had it there before a move. One that is only carried is its original.
     pub fn is_committed_at(&self, version: VersionId, place: &Place, is_held_back: bool) -> bool {
         let has_left = || is_held_back && self.left.contains(&(version, place.clone()));
+        let carried = self.versions.get(&version).filter(|it| it.is_carried && !it.claims);
         self.committed.get(&version).is_some_and(|now| now == place || has_left())
+            || carried
+                .and_then(|it| it.parent)
+                .is_some_and(|it| self.is_committed_at(it, place, is_held_back))
     }
 
     /// Likewise for the directories above `place`, of which some have `stayed` where they were committed.
@@ -365,6 +371,7 @@ impl Reference {
                 is_disclaimed: false,
                 apart: false,
                 layer: None,
+                is_carried: false,
                 dismissed_by: None,
                 absorbed: false,
                 outlived: false,

@@ -270,6 +270,7 @@ impl Reference {
             | Action::RestoredAs(_)
             | Action::WrittenBy { .. }
             | Action::RepeatOf(_)
+            | Action::BackedUp { .. }
             | Action::Lapse(_) => Rule::Create,
             Action::Forget => self.forget(*seen),
             Action::Lack { .. } => Rule::Lack,
@@ -318,6 +319,13 @@ impl Reference {
                     self.versions.get_mut(&seen.version).expect("found above").is_disclaimed = true;
                 }
                 Rule::Claim
+            }
+            Action::SameAs { version, .. } => {
+                let body = self.versions[&seen.version].body.clone();
+                let carried = self.versions.get_mut(version).expect("the same entry has made it");
+                assert!(!is_known || carried.body == body, "a carried version has its original's bytes");
+                carried.is_carried = true;
+                Rule::Conceal
             }
             Action::InLayer(layer) => {
                 self.versions.get_mut(&seen.version).expect("found above").layer = Some(*layer);

@@ -12,6 +12,7 @@ mod fuzz;
 mod hubs;
 mod last_saves;
 mod late;
+mod layers;
 mod locks;
 mod logs;
 mod missing;

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use hawser_model::{EntryRef, ObjectId};
+use hawser_model::{EntryRef, ObjectId, Seen};
 
 use super::{HeldEntry, Step};
 use crate::{View, Want};
@@ -15,7 +15,9 @@ use crate::{View, Want};
 pub(crate) struct Stuck {
     /// Those that are [lasting](Step::lasting).
     pub steps: Vec<Step>,
-    /// One of those versions.
+    /// The versions that it needs, and that are not there.
+    pub needs: Vec<Seen>,
+    /// One of the late versions.
     pub awaited: Want,
 }
 
@@ -31,10 +33,12 @@ struct Demand {
 impl View<'_> {
     /// The entries that are stuck, if the versions that are `late` do not come.
     pub(crate) fn stuck(&self, is_late: impl Fn(&Want) -> bool) -> BTreeMap<EntryRef, Stuck> {
-        let (mut steps, mut demands, mut wants) = (HashMap::new(), Vec::new(), HashMap::new());
+        let (mut entries, mut demands, mut wants) = (HashMap::new(), Vec::new(), HashMap::new());
         for held in self.all_held() {
-            demands.extend(self.open_demands(&held, &is_late, &mut wants));
-            steps.insert(held.at, Vec::from_iter(Step::lasting(&held.steps).into_iter().cloned()));
+            let needs = self.unmet_needs(&held);
+            let steps = Vec::from_iter(Step::lasting(&held.steps).into_iter().cloned());
+            entries.insert(held.at, (steps, Vec::from_iter(needs.iter().map(|(seen, _)| *seen))));
+            demands.extend(self.open_demands(&held, needs, &is_late, &mut wants));
         }
         let mut relying_on = HashMap::<EntryRef, Vec<usize>>::new();
         for (index, demand) in demands.iter().enumerate() {
@@ -45,12 +49,12 @@ impl View<'_> {
         let mut due = Vec::from_iter(hopeless.filter_map(|it| Some((it.by, it.late.clone()?))));
         let mut stuck = BTreeMap::new();
         while let Some((entry, awaited)) = due.pop() {
-            let Some(steps) = steps.remove(&entry) else { continue };
+            let Some((steps, needs)) = entries.remove(&entry) else { continue };
             for index in relying_on.remove(&entry).unwrap_or_default() {
                 ways_left[index] -= 1;
                 due.extend((ways_left[index] == 0).then(|| (demands[index].by, awaited.clone())));
             }
-            stuck.insert(entry, Stuck { steps, awaited });
+            stuck.insert(entry, Stuck { steps, needs, awaited });
         }
         stuck
     }
@@ -59,12 +63,13 @@ impl View<'_> {
     fn open_demands(
         &self,
         held: &HeldEntry,
+        needs: Vec<(Seen, Vec<EntryRef>)>,
         is_late: impl Fn(&Want) -> bool,
         wants: &mut HashMap<ObjectId, Vec<Want>>,
     ) -> Vec<Demand> {
         let (by, earlier) = (held.at, held.follows.iter().filter(|earlier| self.is_held(**earlier)));
         let mut demands = Vec::from_iter(earlier.map(|it| Demand { by, ways: vec![*it], late: None }));
-        for (seen, mut ways) in self.unmet_needs(held) {
+        for (seen, mut ways) in needs {
             let wants = wants.entry(seen.object).or_insert_with(|| self.wants_of(seen.object)).iter();
             let later = wants.filter(|want| want.seen == seen || self.is_made_from(want.seen.version, seen));
             let (late, coming): (Vec<&Want>, Vec<&Want>) = later.partition(|want| is_late(want));
