@@ -61,10 +61,3 @@ impl Record {
         (was_safe && !is_new_there && !object.is_dismissed(found.position())).then(|| branch.place.clone())
     }
 }
-
-impl View<'_> {
-    /// Whether a version is not shown at `place` until the primary has its bytes again.
-    pub fn is_withdrawn(&self, seen: Seen, place: &Place) -> bool {
-        self.decoded(seen.object).is_withdrawn(seen.version, place)
-    }
-}

@@ -1,34 +1,51 @@
-//! Two waits that the reference does not work out. A site says when it uses one, and is believed only within these bounds.
+//! Which entries wait for a lock.
+//!
+//! One that [meets a lock](meets_lock) must. The design leaves a site free in two cases: it may go on waiting for a locked file that has been
+//! renamed since, and for a database whose log has been left behind. Only there does the site's word count, within the bounds of [`LockWaits`].
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
-use hawser_model::{Action, Entry, EntryId, Level, Name, Place, Seen};
+use hawser_model::{Action, Entry, EntryId, Name, Place, UNIT_XATTR};
 use hawser_tree::{Ino, View};
 
 use crate::reference::database_of;
-use crate::shown::Tree;
+use crate::shown::{Node, Tree};
 
-/// The places that a site may withdraw versions from: those at which it has just shown them, or from which it has withdrawn them already.
-#[derive(Clone, Default)]
-pub struct Withdrawals(HashSet<(Seen, Place)>);
-
-impl Withdrawals {
-    /// Whether the site has withdrawn a version, and was free to.
-    pub fn include(&self, view: &View, seen: Seen, place: &Place) -> bool {
-        view.level() >= Level::WITHDRAWALS
-            && view.is_withdrawn(seen, place)
-            && self.0.contains(&(seen, place.clone()))
-    }
-
-    /// Those of the next command. `trees` are what is shown now, and what would be without drafts and locks.
-    pub fn next(&self, trees: [(&View, &Tree); 2]) -> Self {
-        let mut places = self.0.clone();
-        places.retain(|(seen, place)| trees[0].0.is_withdrawn(*seen, place));
-        for (view, tree) in trees {
-            places.extend(tree.nodes().flat_map(|node| view.members_of(node.item.ino).unwrap_or_default()));
+/// Whether an entry must wait: it changes something in a unit, at the name of one of the `locked` files or of that one's log.
+pub fn meets_lock(shown: &Tree, locked: &[Ino], entry: &Entry) -> bool {
+    let does =
+        |id, is_it: fn(&Action) -> bool| entry.ops.iter().any(|op| op.seen.object == id && is_it(&op.action));
+    let is_fleeting = |id| {
+        does(id, |it| matches!(it, Action::Create { .. }))
+            && does(id, |it| matches!(it, Action::Delete { .. } | Action::Absorb))
+    };
+    let mut places = Vec::new();
+    for op in entry.ops.iter().filter(|op| !is_fleeting(op.seen.object)) {
+        match &op.action {
+            Action::Create { place, .. } | Action::Delete { from: place } => places.push(place),
+            Action::Move { from, to, .. } => places.extend([from, to]),
+            Action::Write { .. } => {}
+            _ => continue,
         }
-        Self(places)
+        let faces = shown.nodes().filter(|node| node.item.seen.object == op.seen.object);
+        places.extend(faces.map(|node| &node.item.place));
     }
+    let is_over = |lock: &Place, place: &Place| {
+        let mut names = [Some(place.name.clone()), database_of(&place.name)].into_iter().flatten();
+        lock.parent == place.parent && names.any(|name| shown.rules.same(&name, &lock.name))
+    };
+    let mut locks =
+        locked.iter().filter_map(|ino| shown.node(*ino)).filter(|node| is_in_marked_folder(shown, node));
+    locks.any(|lock| places.iter().any(|place| is_over(&lock.item.place, place)))
+}
+
+fn is_in_marked_folder(shown: &Tree, file: &Node) -> bool {
+    let folder_of = |node: &Node| shown.node(node.at.as_ref()?.dir);
+    std::iter::successors(folder_of(file), |it| folder_of(it)).any(|it| {
+        it.members.len() == 1
+            && (it.item.attrs.xattrs.contains_key(UNIT_XATTR)
+                || it.item.place.name.as_bytes().ends_with(b".git"))
+    })
 }
 
 /// The held entries that have met a lock, each with the locked file. That may be renamed afterwards.

@@ -6,7 +6,7 @@
 //! | | The entries that it names |
 //! | One that removes a directory | Its origin's earlier ones that touch a name in that |
 //! | One that moves or removes, is in a unit, or names versions | Each version that it makes, moves or names, unless it removes that |
-//! | One in a unit | A lock on a name that such an entry changes, if the site says so. See [`crate::check::waits`] |
+//! | One in a unit | A lock on a name that it changes. See [`crate::check::waits`] |
 //!
 //! A file that an entry both makes and removes does not count for the last row. A version need no longer be waited for if it is forgotten, or if it or a later one is here, was deleted, or is missing.
 //! The entry that made or deleted that one must not be waiting itself. As few entries wait as these rules allow, and one

@@ -9,6 +9,7 @@ mod forget;
 mod logs;
 mod rules;
 mod show;
+mod withdrawals;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,6 +22,7 @@ use hawser_tree::ConflictKind;
 pub use logs::database_of;
 pub use rules::Rule;
 pub use show::{Naming, Thing};
+pub use withdrawals::Withdrawals;
 
 /// The replicated tree after some entries.
 pub struct Reference {

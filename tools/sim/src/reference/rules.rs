@@ -334,8 +334,13 @@ impl Reference {
     /// None of these changes what a version is or where, only what is known of its bytes.
     fn hear_of_bytes(&mut self, version: VersionId, is_head: bool, action: &Action, deed: Deed) -> Rule {
         let Version { bytes, is_given_up, .. } = self.versions.get_mut(&version).expect("it was made");
-        *is_given_up =
-            matches!(action, Action::Dropped | Action::Lapsed) || *is_given_up && *action != Action::Stored;
+        *is_given_up = match action {
+            // A vessel that lets go of its own copy takes nothing from the primary.
+            Action::Dropped => *is_given_up || is_head && (deed.ashore || *bytes != Bytes::Stored),
+            Action::Lapsed => true,
+            Action::Stored => false,
+            _ => *is_given_up,
+        };
         let (now, rule) = match (action, *bytes) {
             (Action::Stored, Bytes::Missing | Bytes::Noticed) => (Bytes::Stored, Rule::Found),
             (Action::Stored, _) => (Bytes::Stored, Rule::Stored),

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::iter::successors;
 
 use hawser_model::{
-    Attrs, Body, MEMBER_XATTR, Name, NameRules, ObjectId, Place, Seen, SiteId, Time, VersionId, codec,
+    Attrs, Body, MEMBER_XATTR, Name, NameRules, ObjectId, Seen, SiteId, Time, VersionId, codec,
 };
 use hawser_tree::ConflictKind::{self, *};
 
 use super::logs::{NOTE, Standing, database_of};
-use super::{Deed, Line, Reference};
+use super::{Deed, Line, Reference, Withdrawals};
 
 /// What one name stands for.
 pub struct Thing {
@@ -48,17 +48,14 @@ fn owning_adds_nothing(attrs: &Attrs) -> bool {
 
 impl Reference {
     /// Every shown thing, by the version of the first of its members.
-    ///
-    /// Only a version whose bytes the primary has given up may be withdrawn from its place. `CommitIsFinal` says when it must be.
     pub fn show(
         &self,
         rules: NameRules,
         is_here: impl Fn(Seen) -> bool,
         was_shown: impl Fn(Seen) -> bool,
-        is_withdrawn: impl Fn(Seen, &Place) -> bool,
+        withdrawals: &Withdrawals,
     ) -> BTreeMap<Seen, Thing> {
-        let is_left_out =
-            |id| self.versions[&id].is_given_up && is_withdrawn(self.seen(id), &self.line(id).place);
+        let is_left_out = |id| withdrawals.include(id, &self.line(id).place);
         let shown = self.shown_versions(is_here, was_shown, is_left_out);
         let root = ObjectId::ROOT.0;
         let mut things = BTreeMap::new();
@@ -229,7 +226,7 @@ impl Reference {
         &self.lines[self.versions[&version].line]
     }
 
-    fn seen(&self, version: VersionId) -> Seen {
+    pub(super) fn seen(&self, version: VersionId) -> Seen {
         Seen { object: self.line(version).object, version }
     }
 }

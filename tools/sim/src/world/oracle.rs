@@ -3,19 +3,20 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use hawser_model::{Action, Entry, EntryId, Seen, Time};
+use hawser_model::{Action, Entry, EntryId, Level, Seen, Time};
 use hawser_replica::{Command, Log, execute};
-use hawser_tree::View;
 use hawser_tree::storage::{Rows, Txn};
+use hawser_tree::{Ino, View};
 
 use super::World;
 use super::site::{Disk, Site};
 use super::users::clearing_up;
 use crate::check::finality::{Committed, Standing};
 use crate::check::logs::version_made;
+use crate::check::waits::meets_lock;
 use crate::check::{Checked, Promise, ensure, posix, replica};
 use crate::history::SiteIndex;
-use crate::reference::{Naming, Reference, Thing};
+use crate::reference::{Naming, Reference, Thing, Withdrawals};
 use crate::shown::{Node, Tree};
 
 impl World {
@@ -47,9 +48,9 @@ impl World {
         let tree = resealed.as_ref().unwrap_or(&site.shown);
         let mut waiting = Cow::Borrowed(&site.disk.waiting);
         if !forks.is_empty() || awaits_lock {
-            waiting = Cow::Owned(self.still_waiting(index, &view, &here));
+            waiting = Cow::Owned(self.still_waiting(index, &view, &here, &[]));
         }
-        let (reference, expected) = self.reference(&rows, &site.disk, &here, &waiting);
+        let (reference, expected, withdrawals) = self.reference(&rows, &site.disk, &here, &waiting);
         replica::equals_reference(&view, tree, &expected)?;
         replica::misses_the_same(&view, &reference.missing())?;
         replica::has_the_same_unread(&view, tree, &reference.unread())?;
@@ -68,7 +69,6 @@ impl World {
             expected.values().any(|thing| thing.outdated),
             "shown: an older version, until bytes land",
         );
-        let withdrawals = site.disk.withdrawals.next([(&self.view(index), &site.shown), (&view, tree)]);
         self.sites[index].disk.withdrawals = withdrawals;
         self.watch_status(index, &reference)
     }
@@ -100,9 +100,9 @@ impl World {
                 // One that must adopt a state cannot tell whether its old disks hold an order that has been given up.
                 let is_rejoining =
                     self.sites[index].restored && (log.may_give_way() || self.archive.may_have_forked);
-                // Nothing is taken from under a program, and below level 5 nothing is withdrawn.
+                // Nothing is taken from under a program, and below level 6 nothing is withdrawn.
                 let must_stay = |seen: &Seen| {
-                    view.level() < hawser_model::Level::WITHDRAWALS
+                    view.level() < Level::WITHDRAWALS
                         || is_frozen(seen)
                         || view.drafts().iter().any(|draft| draft.objects.contains(&seen.object))
                 };
@@ -143,7 +143,8 @@ impl World {
             .disk
             .waiting
             .extend(arrived.iter().map(|entry| entry.id).filter(|id| id.origin != origin));
-        let still = self.still_waiting(index, &self.view(index), &self.sites[index].disk.here);
+        let Disk { here, locked, .. } = &self.sites[index].disk;
+        let still = self.still_waiting(index, &self.view(index), here, locked);
         let Site { disk, shown, .. } = &mut self.sites[index];
         let held = Vec::from_iter(still.iter().map(|id| self.archive.entry(*id)));
         disk.lock_waits = disk.lock_waits.next(&View::new(&disk.rows), shown, &held);
@@ -188,7 +189,13 @@ impl World {
         Ok(admitted)
     }
 
-    fn still_waiting(&self, index: SiteIndex, view: &View, here: &HashSet<Seen>) -> BTreeSet<EntryId> {
+    fn still_waiting(
+        &self,
+        index: SiteIndex,
+        view: &View,
+        here: &HashSet<Seen>,
+        locked: &[Ino],
+    ) -> BTreeSet<EntryId> {
         let Site { disk, shown, .. } = &self.sites[index];
         if disk.waiting.is_empty() {
             return BTreeSet::new();
@@ -198,22 +205,25 @@ impl World {
         let reference = Reference::replay(view.genesis(), committed, tentative);
         // A log that was left here counts as its database's lock, and the end of that is noticed by the next tick.
         let is_left = view.totals().left_databases + view.totals().overdue_looks > 0;
+        let may_hold = view.level() >= Level::WAITS_FOR_LOCKS;
         let awaits_lock = |entry: &Entry| {
-            disk.lock_waits
-                .lock_of(view, shown, entry, &waiting)
-                .is_some_and(|ino| is_left || disk.locked.contains(&ino))
+            may_hold && meets_lock(shown, locked, entry)
+                || disk
+                    .lock_waits
+                    .lock_of(view, shown, entry, &waiting)
+                    .is_some_and(|ino| is_left || locked.contains(&ino))
         };
         reference.still_held(view.genesis().names, &waiting, |seen| here.contains(&seen), awaits_lock)
     }
 
-    /// What all the entries in these rows come to, and what a site must show at which some are `waiting`.
+    /// What all the entries in these rows come to, what a site must show at which some are `waiting`, and what it has then withdrawn.
     fn reference(
         &self,
         rows: &dyn Rows,
         Disk { held, ever_shown, withdrawals, .. }: &Disk,
         here: &HashSet<Seen>,
         waiting: &BTreeSet<EntryId>,
-    ) -> (Reference, BTreeMap<Seen, Thing>) {
+    ) -> (Reference, BTreeMap<Seen, Thing>, Withdrawals) {
         let view = View::new(rows);
         let sealed = held.clone().advance(&Log::new(rows), &[view.origin()]);
         let fresh: Vec<Seen> = sealed
@@ -230,19 +240,21 @@ impl World {
         let reference = replay(&nothing, None);
         let admitted = (!waiting.is_empty()).then(|| replay(waiting, Some(&reference)));
         let is_here = |seen| here.contains(&seen) || fresh.contains(&seen);
-        let things = admitted.as_ref().unwrap_or(&reference).show(
-            view.genesis().names,
-            is_here,
-            |seen| ever_shown.contains(&seen),
-            |seen, place| withdrawals.include(&view, seen, place),
-        );
-        (reference, things)
+        let admitted = admitted.as_ref().unwrap_or(&reference);
+        let mut withdrawals = withdrawals.clone();
+        if view.level() >= Level::WITHDRAWALS {
+            sealed.iter().for_each(|entry| withdrawals.note_own(entry));
+            withdrawals = withdrawals.next(&reference, admitted, is_here);
+        }
+        let things =
+            admitted.show(view.genesis().names, is_here, |seen| ever_shown.contains(&seen), &withdrawals);
+        (reference, things, withdrawals)
     }
 
     /// Counts the rules that decided the committed order.
     pub(super) fn tally_rules(&mut self) {
         let disk = &self.sites[self.living()[0]].disk;
-        let (reference, things) = self.reference(&disk.rows, disk, &disk.here, &disk.waiting);
+        let (reference, things, _) = self.reference(&disk.rows, disk, &disk.here, &disk.waiting);
         reference.fired.iter().for_each(|rule| self.tally.count(rule.name()));
         for thing in things.values() {
             let directory = thing.body.is_directory();

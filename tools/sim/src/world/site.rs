@@ -16,8 +16,9 @@ use crate::check::holds::Holds;
 use crate::check::logs::Held;
 use crate::check::replacement::{Created, Vacated};
 use crate::check::saves::Mark;
-use crate::check::waits::{LockWaits, Withdrawals};
+use crate::check::waits::LockWaits;
 use crate::history::{SiteIndex, User};
+use crate::reference::Withdrawals;
 use crate::shown::Tree;
 
 /// The first sites of every fleet. One name is as long as a name can be.

@@ -217,6 +217,7 @@ impl World {
         let origin = self.view(index).origin();
         for own in gained.iter().filter(|entry| entry.id.origin == origin) {
             self.successors.record(own, &before, &self.sites[index].shown);
+            self.sites[index].disk.withdrawals.note_own(own);
         }
         if let Some((csn, sites)) = shut_out.filter(|(_, sites)| !sites.is_empty()) {
             self.check_void_commits(index, csn.0 as usize, &sites)?;
