@@ -869,7 +869,7 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 |---|---|---|
 | The reference, for a revived version that the primary has let go of | It leaves the version out wherever the site says that it has withdrawn it | **Refused as written**, by a reader. To trade a taken-back `committed` for a wait is allowed, but a site could have hidden such a version at any place and any level. Accepted with the bound in the third row |
 | The reference, for an entry in a unit | It holds the entry if the site says that it waits for a lock, and that lock exists | **Refused as written**, by a reader. Any lock, anywhere, excused any entry in any unit. Accepted with the bound in the third row. That an entry *must* wait is demanded only by its two stories, and was demanded by nothing before |
-| Both of those (`check/waits.rs`) | A version is withdrawn only at level 5, and only from a place at which the site has just shown it. An entry waits only for a lock on a name that it or another held entry of a unit changes, or on that name's database or log | Accepted, by a reader. Both are stricter than the site's bare word. One lock still excuses every held entry of a unit, if one of them changes its name |
+| Both of those (`check/waits.rs`) | A version is withdrawn only at level 5 (now 6), and only from a place at which the site has just shown it. An entry waits only for a lock on a name that it or another held entry of a unit changes, or on that name's database or log | Accepted, by a reader. Both are stricter than the site's bare word. One lock still excuses every held entry of a unit, if one of them changes its name |
 | `CommitIsFinal`, `Records`, `Convergence` | The excuse for a revived version now needs a lock, a draft or level 4. Forgetting may change no author, and settled sites must name the same | Stricter, by a reader |
 | `VoidKeys` | `Lapsed` counts as word about bytes, like the `Missing` that it follows | Accepted, by a reader. It changes no file |
 | The reference keeps namesakes apart in `Quarantine/` (464a5e52) | It follows the rule of c2256cb5 | Accepted, by a reader. The comparison is still exact, and merging would join two private folders |

@@ -3,7 +3,7 @@
 # shellcheck source=../../kept/lib.sh
 . "$(dirname "$0")/../../kept/lib.sh"
 
-unpack 56 fleet bergen:3 oslo skarv havsul terna lomvi
+unpack "${FORMAT:-56}" fleet bergen:3 oslo skarv havsul terna lomvi
 has_all() { (cd "$1" && find . -type f -print0 | sort -z | xargs -0 md5sum) | diff - "$SHOWN/backup"; }
 works "$HAWSER" backup verify "$T/kept/backup"
 # One attribute is too large for ext4.

@@ -60,9 +60,9 @@ fails_with "because of skarv" on bergen-1 raise-level --yes
 change skarv-1 "$NEW" bergen-1
 change skarv-1 "$LAST" bergen-1; all_agree
 change skarv-1 "$NEW" bergen-1
-comes_to_say bergen-1 "s['level'] == 4 and s['next_level']"
+comes_to_say bergen-1 "s['level'] == ${LAST_LEVEL:-4} and s['next_level']"
 works on bergen-1 raise-level --yes
-comes_to_say skarv-1 "s['level'] > 4"
+comes_to_say skarv-1 "s['level'] > ${LAST_LEVEL:-4}"
 work bergen-2 raised-ashore; work skarv-1 raised-at-sea; all_agree
 for node in bergen-{1,2,3} skarv-1; do
     comes_to_say "$node" "not s['alarms'] and s['open_conflicts'] == 1"
