@@ -4,8 +4,12 @@
 . "$(dirname "$0")/../lib.sh"
 . "$(dirname "$0")/../backups/backups.bash"
 
-NEW=$(realpath "$HAWSER") LAST=$T/last
-must cp "${HAWSER_LAST:-$(dirname "$0")/../../../target/old/0ec16ca0}" "$LAST"
+if [ "${LAST_LEVEL:-4}" = 5 ]; then
+    . "$(dirname "$0")/../runbooks/releases.bash"
+else
+    NEW=$(realpath "$HAWSER") LAST=$T/last
+    must cp "${HAWSER_LAST:-$(dirname "$0")/../../../target/old/0ec16ca0}" "$LAST"
+fi
 up --hawser "$LAST" < <(topology_of bergen:3 skarv)
 B=$(mnt bergen-1) S=$(mnt skarv-1)
 says() { on "$1" status --json | python3 -c "import json, sys; s = json.load(sys.stdin); sys.exit(not ($2))"; }

@@ -361,6 +361,9 @@ impl Edit<'_, '_> {
         if before.xattr_copies().next().is_some() && attrs.xattr_copies().next().is_none() {
             self.close_records_of_values(&thing);
         }
+        if !thing.is_directory() && !attrs.same_access(&before) {
+            self.close_share(ino)?;
+        }
         Ok(ino)
     }
 

@@ -15,7 +15,9 @@ use crate::shown::face::Face;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, load};
 use crate::view::Thing;
-use crate::{Fate, Ino, LastShown, Manner, Overwrites, Save, UNFINISHED_XATTR, View, is_lock_name};
+use crate::{
+    CallError, Fate, Ino, LastShown, Manner, Overwrites, Save, UNFINISHED_XATTR, View, is_lock_name,
+};
 
 /// Why a version will not be finished.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -322,6 +324,21 @@ impl Edit<'_, '_> {
             }
         }
         self.urgent = true;
+    }
+
+    /// Call it when a held file's rights change. Shared bytes that release 0.3.0 has stored have the former rights, and become their owner's alone.
+    pub fn close_share(&mut self, ino: Ino) -> Result<(), CallError> {
+        let view = self.tree.view();
+        let Some(shared) = view.hold_on(ino).and_then(|hold| view.shared_file(&*hold.shared?)) else {
+            return Ok(());
+        };
+        let (before, mut closed) = (shared.attrs(), for_owner_alone(&shared.attrs()));
+        closed.xattrs.extend(before.xattrs.clone().remove_entry(UNFINISHED_XATTR));
+        if !before.same_access(&closed) {
+            self.set_attrs(shared.ino(), &before.changes_to(&closed), None)?;
+            self.urgent = true;
+        }
+        Ok(())
     }
 
     /// Call it at the end of any call. Shared bytes go with their file to another directory, which decides who may read them.

@@ -142,7 +142,9 @@ impl View<'_> {
                 level if level >= Level::LOGS_NAME_VERSIONS => {
                     Some(LogNote::new(&log.body, &database.body, pairing))
                 }
-                NOTES_ON_LOGS if database.author == log.author => LogNote::of_pair(&log.body, &database.body),
+                level if level >= NOTES_ON_LOGS && database.author == log.author => {
+                    LogNote::of_pair(&log.body, &database.body)
+                }
                 _ => None,
             };
             let is_known = present.as_ref().is_some_and(|it| it.was_written_for(&database.body));
