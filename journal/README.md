@@ -136,6 +136,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [A site's nodes exclude each other](excluding-nodes.md)
 - [Stock Samba on the mount](samba.md)
 - [A module in Samba](samba-module.md)
+- [What a Samba client has asked for, and what Samba does on the way](samba-requests.md)
 
 ## Commands and the console
 

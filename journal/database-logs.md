@@ -25,6 +25,19 @@ A note of level 4 is still read, but can only say whose a log is, and never that
 
 The simulator's `reference/logs.rs` derives the same names from the definition. Its POSIX model does not see notes, as no program does, and lets a call move a log only if it makes its note, or displaces its database.
 
+## Which write commits
+
+A commit that SQLite does not sync is saved at the write that completes it. 0.3.0 knew that write by its place in SQLite 3.40's order, a commit frame's header and then its page. Later releases write the page first.
+
+| Option | Outcome |
+|---|---|
+| Know both orders | The next change of habit loses commits again |
+| Keep a running checksum from the last commit | Other processes commit, restart the log and roll back, and a long transaction writes frames again. Each would have to reset it |
+| After each write, follow the checksums on from the frames that it touched, starting from the sum that the frame before has stored | Taken. It needs no memory of earlier writes |
+
+A transaction's last write touches one of its frames, and all from there to its commit frame are sound by then. So no commit is missed. A commit frame that is sound before its predecessors only costs a save.
+A frame is summed only if it commits, or the next has the log's salt. `pause-drops-commits-written-in-any-order` cuts up and shuffles real logs. Before the fix it lost the commits of every log that was too young for the save after 20 s.
+
 ## Options
 
 None was measured. These are the reasons.

@@ -24,7 +24,7 @@ Half saves got the real name, whole ones lost it, and share modes did not cross 
   Noting only overwrites spared new files those rounds, but the rest of a new or lengthened file then came after a hole. The note could travel with the create and the save instead.
   With the half all there, the save is resumed, which is what one server on ext4 would give. Otherwise the write is refused. Below level 5 the notes are in the node's memory.
   A short write at offset 0 after an emptying is the same on the wire whether it resumes or patches. Two stories demanded one answer each, and only a refusal is never wrong.
-- **Appends.** Letting only append-only handles append would have broken `append-at-two-sites`. So a write that follows on from an append is one too, and any other must find the bytes unmoved.
+- **Appends.** Letting only append-only handles append would have broken `append-at-two-sites`. So a write that follows on from an append is one too, and any other must find the bytes unmoved. [That misplaced writes](samba-requests.md#where-a-write-lands).
 - **News.** The node says once that there is some, and the module fetches it from Samba's event loop and hands it to the watching handle. That replaces the herald, a root thread whose calls the node pretended to carry out.
   Samba's `notify_trigger` was not taken: it goes by path, which a moved folder outdates, and tells all processes, so one that is stuck would delay the others' clients.
 - **Searches.** Samba drops a match that differs in its Unicode form. The module knows a search by the directory's `dptr`, and says so. The mount used to guess that from the last `opendir`.

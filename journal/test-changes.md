@@ -876,3 +876,12 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 | The reference, for a version that a lasting record keeps | A successor that the site has shown goes on hiding it after being forgotten. The reference had expected a restored site to show bytes that it had long replaced | Accepted, by a reader. The old reference demanded a step back, and the comparison is still exact |
 | `Terminates` | Its 120 s leave out the time that the seed's thread waits for a processor. One that sleeps fails as before, and a new test has one spin | Accepted, by a reader. The limit is there for endless loops and deadlocks, and both still use it up |
 | The reference, for a directory that has yielded | It stays behind the file whose name it wants, as it did before logs were sorted by their standing. Three older tests of thefts demand that | Accepted, by a reader. It restores a rule, and the comparison is still exact |
+
+## A write at the old version's end
+
+`resumed-upload-is-added-to-old-version` forbids a write that two older stories demanded: the same requests, from a client whose rewrite was broken off. A mixture is worse than a refusal.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `samba-client-that-returns-finds-its-writes`, the file `appended` | The write must now be refused, and must leave the old version as it was. After a read, the same write must work. The demands on the result, and on needless copies, are as before | None yet |
+| `samba-save-after-lost-connection-gets-the-halfs-bytes`, the file `longer` | Likewise, and the new length must not reach the old version | None yet |

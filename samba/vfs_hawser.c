@@ -25,7 +25,7 @@
 #include <sys/xattr.h>
 
 #define PROTOCOL 2
-// The hooks that must come before `streams_xattr`, which passes on neither a stream's flush nor its close.
+// The hooks that must come before `streams_xattr`, which passes on no stream's flush, close or delete.
 #define ABOVE_STREAMS "hawser_streams"
 // The mount gives the node's data directory as this attribute. The socket is in there.
 #define HOME_XATTR "system.hawser.samba"
@@ -82,6 +82,8 @@ struct link {
     // Handles below `first_handle` were opened on a node that has gone.
     uint64_t first_handle, next_handle;
     struct deferral *deferrals;
+    // More than one if Samba makes an open of its own in the course of a client's.
+    int opens_under_way;
 };
 
 // One for each of the client's handles.
@@ -90,6 +92,8 @@ struct held {
     uint64_t handle;
     // It is on a stream, which the node could not save as the close began.
     bool has_failed;
+    // Samba is closing it unasked, and what it has written may have been set aside.
+    bool is_dropped;
 };
 
 // For whom this process has last spoken. It may have several users, and becomes root for any of them.
@@ -370,8 +374,10 @@ static NTSTATUS hawser_create(vfs_handle_struct *vfs, struct smb_request *reques
     }
     if (answer != YES) return status_of(answer);
 
+    link->opens_under_way++;
     NTSTATUS status = SMB_VFS_NEXT_CREATE_FILE(vfs, request, dir, name, access, share, disposition, options, attributes, oplock,
                                                lease, allocation, private_flags, rights, eas, result, action, in, out);
+    link->opens_under_way--;
     if (!NT_STATUS_IS_OK(status)) {
         tell(link, GONE, it.handle);
         return status;
@@ -405,13 +411,14 @@ static bool is_close_asked(const files_struct *fsp)
 
 static bool writes_stream(const files_struct *fsp) { return fsp->base_fsp && fsp->fsp_flags.can_write; }
 
-// Samba calls this as a close begins: before it deletes, unlocks, or closes the descriptor.
+// Samba calls this early in a close: after `delete_all_streams`, but before it deletes, unlocks, dates the file, or closes the descriptor.
 static int hawser_sharemode(vfs_handle_struct *vfs, files_struct *fsp, uint32_t share, uint32_t access)
 {
     struct held *held = VFS_FETCH_FSP_EXTENSION(link_of(vfs)->vfs, fsp);
     if (!held || share || access) return 0;
     uint8_t flags = fsp->fsp_flags.delete_on_close || fsp->fsp_flags.initial_delete_on_close ? DELETES : 0;
-    struct request it = {.verb = is_close_asked(fsp) ? CLOSED : DROPPED, .flags = flags, .handle = held->handle};
+    held->is_dropped = !is_close_asked(fsp);
+    struct request it = {.verb = held->is_dropped ? DROPPED : CLOSED, .flags = flags, .handle = held->handle};
     held->has_failed = ask(held->link, it, NULL) != YES && writes_stream(fsp);
     return 0;
 }
@@ -431,17 +438,39 @@ static int hawser_unlink(vfs_handle_struct *vfs, files_struct *dir, const struct
     return says_what_is_meant(vfs, name) ? SMB_VFS_NEXT_UNLINKAT(vfs, dir, name, flags) : -1;
 }
 
+// Before it deletes a file or a directory, Samba removes the streams of whatever has that path, through no client's handle.
+// They go with the delete instead, if that takes effect, and come back with it if it is undone.
+static int unlink_stream(vfs_handle_struct *vfs, files_struct *dir, const struct smb_filename *name, int flags)
+{
+    bool is_asked_for = (name->fsp && name->fsp->fsp_flags.is_fsa) || link_of(vfs)->opens_under_way > 0;
+    return is_named_stream(name) && !is_asked_for ? 0 : SMB_VFS_NEXT_UNLINKAT(vfs, dir, name, flags);
+}
+
+// Samba looks at a rename's target twice, and the second look would leave what the first has found, even if that has gone.
+static int hawser_stat(vfs_handle_struct *vfs, struct smb_filename *name)
+{
+    int result = SMB_VFS_NEXT_STAT(vfs, name);
+    if (result != 0 && !name->fsp) SET_STAT_INVALID(name->st);
+    return result;
+}
+
+// No hook is told whether the client allows a rename to replace a file. Samba has checked that only if it has seen one,
+// so any other rename must not replace what has come since.
 #if SMB_VFS_INTERFACE_VERSION >= 50
 static int hawser_rename(vfs_handle_struct *vfs, files_struct *from_dir, const struct smb_filename *from, files_struct *to_dir,
                          const struct smb_filename *to, const struct vfs_rename_how *how)
 {
-    return says_what_is_meant(vfs, from) ? SMB_VFS_NEXT_RENAMEAT(vfs, from_dir, from, to_dir, to, how) : -1;
+    struct vfs_rename_how checked = *how;
+    if (!VALID_STAT(to->st)) checked.flags |= VFS_RENAME_HOW_NO_REPLACE;
+    return says_what_is_meant(vfs, from) ? SMB_VFS_NEXT_RENAMEAT(vfs, from_dir, from, to_dir, to, &checked) : -1;
 }
 #else
 static int hawser_rename(vfs_handle_struct *vfs, files_struct *from_dir, const struct smb_filename *from, files_struct *to_dir,
                          const struct smb_filename *to)
 {
-    return says_what_is_meant(vfs, from) ? SMB_VFS_NEXT_RENAMEAT(vfs, from_dir, from, to_dir, to) : -1;
+    if (!says_what_is_meant(vfs, from)) return -1;
+    if (VALID_STAT(to->st)) return SMB_VFS_NEXT_RENAMEAT(vfs, from_dir, from, to_dir, to);
+    return renameat2(fsp_get_pathref_fd(from_dir), from->base_name, fsp_get_pathref_fd(to_dir), to->base_name, RENAME_NOREPLACE);
 }
 #endif
 
@@ -494,6 +523,9 @@ static int hawser_chown(vfs_handle_struct *vfs, files_struct *fsp, uid_t uid, gi
 
 static int hawser_set_times(vfs_handle_struct *vfs, files_struct *fsp, struct smb_file_time *times)
 {
+    // The date is that of the dropped writes, and the descriptor may stand for the old version by now.
+    const struct held *held = VFS_FETCH_FSP_EXTENSION(vfs, fsp);
+    if (held && held->is_dropped) return 0;
     say_who_acts(vfs);
     return SMB_VFS_NEXT_FNTIMES(vfs, fsp, times);
 }
@@ -561,12 +593,14 @@ static const struct vfs_fn_pointers hooks_above_streams = {
     .fsync_recv_fn = flushed_stream,
     .filesystem_sharemode_fn = hawser_sharemode,
     .close_fn = close_stream,
+    .unlinkat_fn = unlink_stream,
 };
 
 static const struct vfs_fn_pointers hooks = {
     .connect_fn = hawser_connect,
     .create_file_fn = hawser_create,
     .unlinkat_fn = hawser_unlink,
+    .stat_fn = hawser_stat,
     .renameat_fn = hawser_rename,
     .get_real_filename_at_fn = hawser_spell,
     .fchmod_fn = hawser_chmod,

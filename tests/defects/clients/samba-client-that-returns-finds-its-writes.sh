@@ -4,7 +4,7 @@
 # Needs: a client that loses its connection
 # Story: A client loses its connection in the middle of several saves, and comes back. Where it goes on with one, the file has all its writes, and the old
 #   version is a copy. Where that cannot be told, it is refused.
-#   Where it reads first, begins again, appends or has deleted the copy, the half stays out of the file. So it does if another machine writes.
+#   Where it reads first, begins again or has deleted the copy, the half stays out of the file. So it does if another machine writes.
 #   Half a rewrite is also set aside if another client has changed a record meanwhile.
 # Cause: the half was set aside when its client went, so the rest was written into the old version.
 # shellcheck source=tests/defects/lib.sh
@@ -33,7 +33,11 @@ for name in "${names[@]}"; do within 60 grep "old drawing" "$M/$name" || shows "
 must client_does "cad = Client('10.42.1.1')
 patch('sized', 3000005, b'VERSION'); patch('overwritten', 4, b'VERSION')
 file = cad.open('read', READ); cad.read(file, 4); cad.close(file); patch('read', 4, b'D')
-patch('again', 0, b'AGAIN', 5); patch('appended', 12, b'more')"
+patch('again', 0, b'AGAIN', 5)"
+# Nothing tells this from the rest of an upload that goes on from the size that the server gives.
+client_does "file = cad.open('appended', READ | WRITE); assert fails(IO_ERROR, lambda: write(file, 12, b'more')); assert cad.read(file, 99) == b'old drawing\n'" ||
+    shows "a write at the old version's end was not refused, or has changed the file"
+must client_does "write(file, 12, b'more'); cad.close(file)"
 # Nothing tells this from a change to the old version's first bytes.
 client_does "file = cad.open('emptied', READ | WRITE); assert fails(IO_ERROR, lambda: write(file, 0, b'NEW')); cad.close(file)" ||
     shows "a write that may be the rest of a broken save was not refused"

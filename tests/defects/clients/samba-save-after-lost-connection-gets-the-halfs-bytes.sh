@@ -29,8 +29,12 @@ def again(name):
     if '${CONTROL:-}': cad.read(file, 1)
     return file
 file = again('whole'); write(file, 0, b'third version, all of it'); cad.close(file)
-file = again('longer'); cad.set(file, 20, struct.pack('<Q', 16)); write(file, 12, b'more'); cad.close(file)
-file = again('patched')"
+def lengthen(file): cad.set(file, 20, struct.pack('<Q', 16)); write(file, 12, b'more'); cad.close(file)
+file = again('longer')"
+# These are the calls of an upload that goes on from the size that the server gives. So they are refused, until the client has read.
+control || client_does "assert fails(IO_ERROR, lambda: lengthen(file)); fails(IO_ERROR, lambda: cad.close(file))
+file = again('longer'); assert cad.read(file, 99) == b'old drawing\n'" || shows "a write at the old version's end was not refused, or has changed the file"
+must client_does "lengthen(file); file = again('patched')"
 # These very calls come from a client that goes on with the save which had emptied the file. So they are refused, until it has read.
 control || client_does "assert fails(IO_ERROR, lambda: write(file, 0, b'O')); assert cad.read(file, 99).startswith(b'old drawing')" ||
     shows "a write that may be the rest of a broken save was not refused, or has changed the file"

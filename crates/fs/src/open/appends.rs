@@ -52,8 +52,6 @@ pub(crate) struct Habit {
     has_appended_by_flag: bool,
     /// Where its last write ended.
     next_offset: u64,
-    /// In a write-ahead log, where it has written the header of its latest commit frame.
-    pub commit_frame: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use hawser_file_state::{FileState, SAVE_AFTER};
 use hawser_model::{AttrChange, Body, Content, Op, Time};
 use hawser_site::{Family, Grant, Position, Site, SitePin, View};
@@ -147,6 +148,10 @@ pub(crate) struct Unsaved {
     pub is_makers: bool,
     /// What its ranges were written over.
     pub overwritten: Overwritten,
+    /// The size of the saved bytes that its appends were made after, if some are [a Windows program's lines](crate::FileSystem::place_staged_lines).
+    pub lines_origin: Option<u64>,
+    /// If it is a write-ahead log: its header with these writes, and the saved bytes on which that was read.
+    pub log_header: Option<(Content, Bytes)>,
     /// Those who made them, or may have.
     pub programs: HashSet<Program>,
     /// Some are pages of a mapping.
@@ -175,6 +180,8 @@ impl Unsaved {
             refilled: None,
             is_makers: false,
             overwritten: Overwritten::default(),
+            lines_origin: None,
+            log_header: None,
             programs: HashSet::new(),
             is_mapped: false,
             may_precede_removal: false,

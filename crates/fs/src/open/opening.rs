@@ -214,7 +214,7 @@ impl FileSystem {
             thread: caller.thread,
             access,
             process,
-            samba: self.samba_descriptor(caller, id, file.ino),
+            samba: self.samba_descriptor(caller, id, (file.ino, state.size()), access),
             writer: Mutex::new(Program::of(caller.uid, process)),
             by_real_name: !by_conflict_name,
             basis: Mutex::new(basis),

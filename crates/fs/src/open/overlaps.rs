@@ -152,7 +152,7 @@ impl FileSystem {
 }
 
 /// The first offset, `from` on, at which either may have anything but a hole. A range can span terabytes of holes.
-async fn next_data(site: &Site, contents: [Content; 2], from: u64) -> u64 {
+pub(crate) async fn next_data(site: &Site, contents: [Content; 2], from: u64) -> u64 {
     let store = site.content().clone();
     let next = move |content: Content| {
         Some(store.next_data(content, from).unwrap_or(from).max(from)).filter(|at| *at < content.size)

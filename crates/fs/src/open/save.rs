@@ -135,6 +135,7 @@ impl FileSystem {
         let size = state.size();
         let mut spared = state.order_truncation(&rows);
         drop(rows);
+        self.place_staged_lines(&mut state).await;
         if self.covers_later_save(&state).await? {
             spared = Spared::Copy;
             state.keep_makers_file_apart(&site.view());

@@ -130,6 +130,7 @@ impl FileSystem {
         let turn = file.turn.lock().await;
         self.discard_unlocked_writes(file, &turn).await;
         self.drop_privileges(handle.writer(), file, source == Source::Call { drop_set_id: true }).await?;
+        let (edit, landing) = self.land(handle, edit, &turn).await?;
         let mut state = file.state.lock().await;
         if let Some(index) = &mut state.index {
             return index.apply(&edit);
@@ -193,6 +194,7 @@ impl FileSystem {
             staged = self.stage_from(source, handle, &mut state, &edit);
         }
         staged?;
+        landing.note(handle, &mut state, &edit);
         state.unsaved.iter_mut().for_each(|unsaved| unsaved.is_overdrawn |= grant.is_none());
         state.add_room(grant);
         Ok(())

@@ -9,6 +9,7 @@ mod documents;
 pub(crate) mod news;
 mod old_paths;
 pub(crate) mod opens;
+mod ranges;
 pub(crate) mod resumptions;
 pub(crate) mod rewrites;
 pub(crate) mod share_modes;
@@ -41,10 +42,7 @@ impl FileSystem {
         let _editing = samba.editing.read().await;
         self.prepare_attempt(handle, samba, &edit, drop_set_id).await?;
         self.check_offsets(handle, samba, &edit).await?;
-        let appended = if let Edit::Append(data) = &edit { data.len() as u64 } else { 0 };
-        self.edit_as_it_is(handle, edit, drop_set_id).await?;
-        samba.note_appended(appended);
-        Ok(())
+        self.edit_as_it_is(handle, edit, drop_set_id).await
     }
 
     /// Samba looks a name up, asks about what it has found, and takes a link count of 0 to mean that there is no such name.

@@ -10,7 +10,7 @@ use hawser_tree::Ino;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, RwLock};
 
-use super::appends::Appended;
+use super::appends::Outlook;
 use super::departures::Word;
 use super::resumptions::Attempt;
 use super::rewrites::SharedStreams;
@@ -59,7 +59,7 @@ pub(crate) struct Descriptor {
     pub(super) open: Arc<ClientOpen>,
     pub(super) word: OnceCell<Word>,
     pub(super) attempt: Mutex<Attempt>,
-    pub(super) appended: Mutex<Appended>,
+    pub(super) outlook: Option<Mutex<Outlook>>,
     /// Shared by its edits, so that a flush does not end the note of one that it has missed.
     pub(super) editing: RwLock<()>,
 }
@@ -99,8 +99,8 @@ impl FileSystem {
         self.claim_mode(open, file, mode.when_open()).await?;
         *open.presence.lock() = Some(Presence::new(&self.0.samba_clients.open_counts, file));
         if open.wish.stream_name().is_some() {
-            if mode.writes() {
-                self.join_streams(open, file).await;
+            if mode.changes() {
+                self.note_stream_as_opened(open, file, mode.writes()).await?;
             }
             // Each write to a new stream is a save. So a file that Samba has made for it must be finished by then.
             let descriptors = open.descriptors.lock().clone();
@@ -157,7 +157,13 @@ impl FileSystem {
     }
 
     /// Ties the new handle `id` to the client's, if `caller` is Samba. A file that has just been made is claimed here, before another node can ask.
-    pub(crate) fn samba_descriptor(&self, caller: Caller, id: HandleId, file: Ino) -> Option<Descriptor> {
+    pub(crate) fn samba_descriptor(
+        &self,
+        caller: Caller,
+        id: HandleId,
+        (file, size): (Ino, u64),
+        access: Access,
+    ) -> Option<Descriptor> {
         let open = self.samba_client(caller)?.opening()?;
         let mode = ShareMode::of(&open.wish, false);
         if open.claimed(file).is_none() && mode.counts() {
@@ -168,7 +174,7 @@ impl FileSystem {
             open,
             word: OnceCell::new(),
             attempt: Mutex::default(),
-            appended: Mutex::default(),
+            outlook: Outlook::new(access, size).map(Mutex::new),
             editing: RwLock::default(),
         })
     }

@@ -96,14 +96,11 @@ impl Note {
             _ if offset == 0 => half
                 .filter(|half| half.size == size && self.depth < Depth::Emptied)
                 .map_or(Bearing::Doubtful, Bearing::Resumes),
-            // It may add to the old version, or repeat a write that had no answer.
-            _ if offset == size
-                && self.depth > Depth::Lengthened
-                && half.is_some_and(|half| half.size > size) =>
-            {
-                Bearing::Doubtful
-            }
-            _ if offset == size && half.is_some_and(|half| half.size != size) => Bearing::None,
+            // It may add to the old version, repeat a write that had no answer, or go on from the size that it has been told.
+            _ if offset == size && half.is_some_and(|half| half.size != size) => match self.depth {
+                Depth::Lengthened => Bearing::None,
+                Depth::Overwritten | Depth::Emptied => Bearing::Doubtful,
+            },
             _ => half.filter(|half| offset <= half.size).map_or(Bearing::Doubtful, Bearing::Resumes),
         }
     }
@@ -184,12 +181,22 @@ impl FileSystem {
     /// Call it before a read. From now on the client goes by what the file has.
     pub(crate) async fn forget_broken_saves(&self, handle: &Handle) {
         let Some(samba) = handle.samba.as_ref().filter(|it| !it.attempt.lock().is_clear) else { return };
-        let keys = self.broken_saves(handle, samba).await.into_iter().map(|(key, _)| key).collect();
+        let keys = Vec::from_iter(self.broken_saves(handle, samba).await.into_iter().map(|(key, _)| key));
+        // It may be reading its own half, which loses the name once the node that holds it is given up.
+        if !keys.is_empty() && self.is_held_by_another_node(handle.file.ino) {
+            return;
+        }
         self.forget_notes(keys).await;
         // Otherwise it reads a save of its own that may yet be broken off.
         if self.notes_for(handle, samba).is_empty() {
             clear(handle, samba).await;
         }
+    }
+
+    fn is_held_by_another_node(&self, file: Ino) -> bool {
+        let rows = self.0.site.view();
+        let file = rows.stat(file).map_or(file, |it| it.ino);
+        rows.tree().held_files().contains(&file) && !rows.tree().held_by(self.0.site.node()).contains(&file)
     }
 
     /// Whether the client may have yet to learn that its save of this file was broken off.

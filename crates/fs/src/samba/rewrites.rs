@@ -1,6 +1,7 @@
 //! A stream that a client overwrites, by itself or with its file. Samba empties or removes it at the open, and sets it anew for each write.
 //!
 //! Invariant: the site keeps the old stream until that client flushes or closes, or its file is opened up. Meanwhile the changes are staged, and only this node shows them.
+//! A value that others have saved since a handle was opened becomes a copy if that handle writes, and stays if it deletes.
 //! A half that is dropped, or stays staged for long, is saved as the stream `NAME (unfinished)`, which goes with that stream's next rewrite.
 
 use std::collections::{BTreeMap, HashMap};
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use super::opens::ClientOpen;
 use super::streams::{is_empty, stream_in};
 use crate::error::Cause;
+use crate::locks::lost::Program;
 use crate::{Caller, Errno, FileSystem, Result};
 
 /// One stream's staged change.
@@ -53,8 +55,36 @@ impl Rewrite {
 pub(super) struct Streams {
     /// The handles that may change one, oldest first.
     opens: Vec<Arc<ClientOpen>>,
+    /// Those that are open on a stream, and may write to it or delete it.
+    sights: Vec<Sight>,
     /// By the names of their attributes.
     rewrites: BTreeMap<Vec<u8>, Rewrite>,
+}
+
+/// A handle on a stream, and the saved value that its client may know: that of its open, or what this node's clients have made of that.
+struct Sight {
+    open: Arc<ClientOpen>,
+    /// Empty if there was no such stream.
+    value: Vec<u8>,
+}
+
+impl Streams {
+    /// What the client `caller` takes `stream` to have, if others have saved another value there since it opened it.
+    fn outdated_sight(&self, caller: Caller, stream: &[u8], saved: Option<&Vec<u8>>) -> Option<Vec<u8>> {
+        let saved = saved.filter(|it| !is_empty(it))?;
+        let is_own = |it: &&Sight| it.open.by.id == caller.thread && it.open.wish.is_for_stream(stream);
+        self.sights.iter().filter(is_own).map(|it| &it.value).find(|it| *it != saved).cloned()
+    }
+
+    /// The client `by` has saved `new` in the attribute `name`, which had `old`.
+    fn note_saved(&mut self, by: Program, name: &[u8], old: Option<&Vec<u8>>, new: Option<&[u8]>) {
+        let is_on_it = |it: &&mut Sight| stream_in(name).is_some_and(|name| it.open.wish.is_for_stream(name));
+        for sight in self.sights.iter_mut().filter(is_on_it) {
+            if sight.open.by.id == by.id || old.is_none_or(|old| is_empty(old) || *old == sight.value) {
+                sight.value = new.unwrap_or_default().to_vec();
+            }
+        }
+    }
 }
 
 /// It stays locked during a save, so that no reader finds neither the staged value nor the saved one.
@@ -102,15 +132,33 @@ impl FileSystem {
     }
 
     /// `open` may change a stream of `file`. It must [leave](Self::leave_streams) again.
-    pub(super) async fn join_streams(&self, open: &Arc<ClientOpen>, file: Ino) {
-        let mut is_new = false;
-        let (_, streams) = open.streams.get_or_init(|| {
-            is_new = true;
-            (file, self.0.streams.get_or_add(file))
-        });
-        if is_new {
-            streams.lock().await.opens.push(open.clone());
+    async fn join_streams(&self, open: &Arc<ClientOpen>, file: Ino) {
+        let mut streams = self.streams_of(open, file).lock().await;
+        if !streams.opens.iter().any(|it| Arc::ptr_eq(it, open)) {
+            streams.opens.push(open.clone());
         }
+    }
+
+    fn streams_of<'o>(&self, open: &'o ClientOpen, file: Ino) -> &'o SharedStreams {
+        &open.streams.get_or_init(|| (file, self.0.streams.get_or_add(file))).1
+    }
+
+    /// Samba has opened a stream of `file`, which `open` may delete, and perhaps `writes`. It must [leave](Self::leave_streams) again.
+    pub(super) async fn note_stream_as_opened(
+        &self,
+        open: &Arc<ClientOpen>,
+        file: Ino,
+        writes: bool,
+    ) -> Result<()> {
+        if writes {
+            self.join_streams(open, file).await;
+        }
+        let mut streams = self.streams_of(open, file).lock().await;
+        let saved = self.as_saved(file).await?.attrs;
+        let is_it = |name: &[u8]| stream_in(name).is_some_and(|stream| open.wish.is_for_stream(stream));
+        let value = saved.xattrs.iter().find(|(name, _)| is_it(name)).map(|(_, value)| value.clone());
+        streams.sights.push(Sight { open: open.clone(), value: value.unwrap_or_default() });
+        Ok(())
     }
 
     /// Call it first in [`Self::set_xattr`]. Returns whether it has made the change.
@@ -143,21 +191,32 @@ impl FileSystem {
         };
         let writer = streams.opens.iter().rfind(is_meant).cloned();
         let begins = value.is_none_or(is_empty);
+        let outdated = streams.outdated_sight(caller, stream, old);
+        if value.is_none() && writer.is_none() && outdated.is_some() {
+            return Ok(true);
+        }
         let has_old_bytes = old.filter(|old| value.is_none() || !is_empty(old));
-        let was = staged.map(|it| &it.was).or(has_old_bytes.filter(|_| begins)).cloned();
+        let was =
+            staged.map(|it| &it.was).or(outdated.as_ref().or(has_old_bytes).filter(|_| begins)).cloned();
         let is_staged = staged.is_some();
         let Some((writer, was)) = writer.clone().zip(was) else {
             if let Some(writer) = &writer {
                 self.check_stream_is_no_rest(writer, file, name, begins).await?;
             }
-            if is_staged {
-                let change = set(name, value.map(Vec::from));
-                self.set_attrs(caller.into(), file, vec![change], None).await?;
-                for writer in streams.rewrites.remove(name).into_iter().flat_map(|it| it.writers) {
-                    self.forget_stream_notes(&writer, file, name).await;
-                }
+            if !is_staged && (writer.is_none() || must_exist.is_some()) {
+                return Ok(false);
             }
-            return Ok(is_staged);
+            let unseen = old.filter(|old| outdated.is_some() && Some(&old[..]) != value);
+            let copy = unseen.map(|it| set(&xattr_copy_name(name, it), Some(it.clone())));
+            let changes = copy.into_iter().chain([set(name, value.map(Vec::from))]).collect();
+            self.set_attrs(caller.into(), file, changes, None).await?;
+            if let Some(writer) = &writer {
+                streams.note_saved(writer.by, name, old, value);
+            }
+            for writer in streams.rewrites.remove(name).into_iter().flat_map(|it| it.writers) {
+                self.forget_stream_notes(&writer, file, name).await;
+            }
+            return Ok(true);
         };
 
         let earlier = staged.filter(|_| !begins);
@@ -212,6 +271,7 @@ impl FileSystem {
         }
         let finished = Vec::from_iter(streams.rewrites.extract_if(.., |_, it| it.is_by(open)));
         for (name, rewrite) in finished {
+            streams.note_saved(open.by, &name, saved.xattrs.get(&name), rewrite.now.as_deref());
             for writer in &rewrite.writers {
                 self.forget_stream_notes(writer, *file, &name).await;
             }
@@ -224,6 +284,7 @@ impl FileSystem {
         let Some((file, streams)) = open.streams.get() else { return };
         let (mut streams, is_another) = (streams.lock().await, |it: &Arc<_>| !Arc::ptr_eq(it, open));
         streams.opens.retain(is_another);
+        streams.sights.retain(|it| is_another(&it.open));
         for (name, rewrite) in &mut streams.rewrites {
             if !rewrite.writers.iter().any(is_another) {
                 // It has been logged, and no program is left to tell.

@@ -167,7 +167,10 @@ impl Connection {
                 if deletes {
                     self.fs.claim_pending_delete(&open);
                 }
-                self.fs.end_open(&open, word).await;
+                // Samba is about to delete a dropped file by its name, so that stays until the descriptor goes.
+                if word == Word::Closed || !deletes {
+                    self.fs.end_open(&open, word).await;
+                }
                 // A handle on the file's own bytes has those to save first.
                 if word == Word::Closed && open.wish.stream_name().is_some() {
                     return Ok(yes_or_no(self.fs.finish_streams(&open).await));

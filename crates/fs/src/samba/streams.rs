@@ -1,6 +1,6 @@
 //! Alternate streams, which Samba keeps in extended attributes. A write to one reaches a file or fails. It is a save, unless it is a part of [a rewrite](super::rewrites).
 
-use hawser_model::{AttrChange, Attrs};
+use hawser_model::{AttrChange, Attrs, xattr_copy_name};
 use hawser_tree::{Ino, Item};
 
 use crate::locks::lost::Program;
@@ -32,7 +32,7 @@ pub(crate) fn is_of_stream(change: &AttrChange) -> bool {
 }
 
 impl FileSystem {
-    /// Gives what is written to a stream of the version `old` to the one that has replaced it.
+    /// Gives what is written to a stream of the version `old` to the one that has replaced it. Any other value there becomes a copy.
     /// A removal is for the old version alone, whose stream is all that the client has seen.
     pub(crate) async fn change_stream_of_replaced(
         &self,
@@ -42,7 +42,16 @@ impl FileSystem {
     ) -> Result<()> {
         if changes.iter().any(|change| matches!(change, AttrChange::Xattr { value: Some(_), .. })) {
             let next = self.next_version_with_same_access(old)?;
-            Box::pin(self.set_attrs(by, next, changes.clone(), None)).await?;
+            let rows = self.0.site.view();
+            let (known, present) =
+                (self.current(&rows, old).await?.attrs, self.current(&rows, next).await?.attrs);
+            let copy_of_unseen = |(name, value): (&[u8], Option<&[u8]>)| {
+                let is_unseen = |it: &&Vec<u8>| Some(*it) != known.xattrs.get(name) && Some(&it[..]) != value;
+                let unseen = present.xattrs.get(name).filter(is_unseen).filter(|it| !is_empty(it))?;
+                Some(AttrChange::Xattr { name: xattr_copy_name(name, unseen), value: Some(unseen.clone()) })
+            };
+            let copies = changes.iter().filter_map(AttrChange::xattr).filter_map(copy_of_unseen);
+            Box::pin(self.set_attrs(by, next, copies.chain(changes.clone()).collect(), None)).await?;
         }
         if let Some(file) = self.0.files.get(old) {
             file.state.lock().await.change_unshown(changes, None);

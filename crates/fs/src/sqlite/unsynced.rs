@@ -1,35 +1,23 @@
 //! Commits that SQLite does not sync, because `synchronous` is below `full`.
 //!
 //! A node that loses its locks throws staged writes away, though nothing has crashed. And a connection need never unlock. So **the write
-//! that makes a commit saves it**: the one that ends a commit frame in a log, or that voids a journal. The database is saved
+//! that makes a commit saves it**: the one after which a log's checksums reach a commit frame, or that voids a journal. The database is saved
 //! before a log or journal is voided, and before it is renamed. A log is also saved when its write lock is given up.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use hawser_file_state::Event;
+use hawser_model::Content;
 use hawser_tree::{Companion, Ino};
 
 use super::index::WRITE_LOCK_BYTE;
-use super::pages::{Pages, word};
-use super::wal::FRAME_HEADER_BYTES;
+use super::wal;
 use crate::open::file::{OpenFile, State};
 use crate::open::handles::Handle;
+use crate::open::stage::Stage;
 use crate::{Edit, FileSystem, Result};
-
-/// Whether a write to a log completes a commit `frame`. SQLite writes a frame's header and its page apart.
-/// After a transaction that wrote a page twice, the headers are written again, with their checksums.
-fn ends_commit(frame: &mut Option<u64>, offset: u64, data: &[u8]) -> bool {
-    if data.len() != FRAME_HEADER_BYTES {
-        let page = frame.map(|header| header + FRAME_HEADER_BYTES as u64).filter(|page| *page <= offset);
-        return page.is_some_and(|page| Pages::is_size(offset + data.len() as u64 - page));
-    }
-    if word(data, 1) > 0 {
-        return frame.replace(offset) == Some(offset);
-    }
-    frame.take_if(|header| *header <= offset);
-    false
-}
 
 /// What an edit of a log or journal means for its database.
 #[derive(Default)]
@@ -37,6 +25,8 @@ struct Step {
     /// The database that has to do without the file's present bytes from then on.
     voids_for: Option<Ino>,
     commits: bool,
+    /// What it writes of a log, whose bytes then say whether it has committed.
+    in_log: Option<Range<u64>>,
 }
 
 impl FileSystem {
@@ -55,13 +45,17 @@ impl FileSystem {
             self.save_if_written(database, &self.turn_to_save(database).await).await?;
         }
         stage.await?;
-        if !step.commits {
+        let commits = match step.in_log {
+            Some(written) => self.has_committed(&handle.file, written).await,
+            None => step.commits,
+        };
+        if !commits {
             return Ok(());
         }
         self.save_commit(&handle.file).await?;
         // They may have been thrown away just before that.
         handle.file.state.lock().await.abandoned.get(&handle.id).map_or(Ok(()), |error| Err(*error))?;
-        if let Some(database) = database {
+        if let Some(database) = database.filter(|_| step.commits) {
             self.tell(&database, &database.turn.lock().await, Event::FinishAll).await?;
         }
         Ok(())
@@ -72,22 +66,40 @@ impl FileSystem {
         if !matches!(Companion::of(&state.item.place.name), Some((Companion::Wal | Companion::Journal, _))) {
             return Step::default();
         }
-        let (role, frame) = (self.role_of(&state.item), &mut handle.habit.lock().commit_frame);
+        let role = self.role_of(&state.item);
         let (voids, commits) = match (role.companion, edit) {
-            (Some(Companion::Wal), Edit::Truncate(0) | Edit::Write { offset: 0, .. }) => {
-                *frame = None;
-                (true, false)
-            }
-            (Some(Companion::Wal), Edit::Write { offset, data }) => {
-                (false, ends_commit(frame, *offset, data))
-            }
+            (Some(Companion::Wal), Edit::Truncate(0) | Edit::Write { offset: 0, .. }) => (true, false),
             (Some(Companion::Journal), Edit::Truncate(0)) => (true, true),
             (Some(Companion::Journal), Edit::Write { offset: 0, data }) if data.iter().all(|it| *it == 0) => {
                 (true, true)
             }
             _ => (false, false),
         };
-        Step { voids_for: role.database.filter(|_| voids), commits }
+        let writes_log = role.companion == Some(Companion::Wal) && matches!(edit, Edit::Write { .. });
+        Step {
+            voids_for: role.database.filter(|_| voids),
+            commits,
+            in_log: writes_log.then(|| edit.range(0)),
+        }
+    }
+
+    /// Whether what has just been `written` to a log has completed a transaction. What cannot be read may have.
+    async fn has_committed(&self, log: &OpenFile, written: Range<u64>) -> bool {
+        let mut state = log.state.lock().await;
+        let (base, size) = (state.base(), state.size());
+        let State { unsaved: Some(unsaved), .. } = &mut *state else { return true };
+        let read = |at: Range<u64>| self.read_log(base, &unsaved.stage, at);
+        let header = match unsaved.log_header.take() {
+            Some((of, header)) if of == base && written.start >= wal::HEADER_BYTES as u64 => Some(header),
+            _ => read(0..wal::HEADER_BYTES as u64).await,
+        };
+        let Some(header) = header else { return true };
+        unsaved.log_header = Some((base, header.clone()));
+        wal::reaches_commit(&header, size, written, read).await.unwrap_or(true)
+    }
+
+    async fn read_log(&self, base: Content, stage: &Stage, at: Range<u64>) -> Option<Bytes> {
+        self.read_staged(base, stage, at.start, (at.end - at.start) as usize).await.ok()?.ok()
     }
 
     async fn save_commit(&self, file: &OpenFile) -> Result<()> {

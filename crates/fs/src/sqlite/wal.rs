@@ -1,15 +1,17 @@
 //! Reads SQLite's write-ahead log, whose format is part of its documented file format.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use bytes::Bytes;
 use hawser_content::{Result, Saved, Store};
 use hawser_model::Content;
 
 use super::pages::{Pages, word};
 
 const DATABASE_MAGIC: &[u8; 16] = b"SQLite format 3\0";
-const HEADER_BYTES: usize = 32;
-pub(super) const FRAME_HEADER_BYTES: usize = 24;
+pub(super) const HEADER_BYTES: usize = 32;
+const FRAME_HEADER_BYTES: usize = 24;
 /// Its last bit says in which byte order the checksums read the log.
 const MAGIC: u32 = 0x377f_0682;
 const VERSION: u32 = 3_007_000;
@@ -32,13 +34,7 @@ pub(super) fn checkpointed(store: &Store, database: Content, wal: Content) -> Re
 fn commits(store: &Store, wal: Content) -> Result<Pages> {
     let (mut header, mut commits) = ([0; HEADER_BYTES], Pages::default());
     store.read_at(wal, 0, &mut header)?;
-    let (magic, page_bytes) = (word(&header, 0), word(&header, 2) as usize);
-    let mut checksum = Checksum { is_big_endian: magic & 1 == 1, sums: [0; 2] };
-    checksum.add(&header[..24]);
-    let is_page_size = Pages::is_size(page_bytes as u64);
-    if (magic & !1, word(&header, 1)) != (MAGIC, VERSION) || !is_page_size || !checksum.is(&header[24..]) {
-        return Ok(commits);
-    }
+    let Some((page_bytes, mut checksum)) = parse_header(&header) else { return Ok(commits) };
     commits.page_bytes = page_bytes as u64;
 
     let frame_bytes = FRAME_HEADER_BYTES + page_bytes;
@@ -47,10 +43,8 @@ fn commits(store: &Store, wal: Content) -> Result<Pages> {
     while offset + frame_bytes as u64 <= wal.size {
         let filled = store.read_at(wal, offset, &mut buffer)?;
         for frame in buffer[..filled].chunks_exact(frame_bytes) {
-            checksum.add(&frame[..8]);
-            checksum.add(&frame[FRAME_HEADER_BYTES..]);
-            let (page, pages, has_salt) = (word(frame, 0), word(frame, 1), frame[8..16] == header[16..24]);
-            if page == 0 || !has_salt || !checksum.is(&frame[16..]) {
+            let (page, pages) = (word(frame, 0), word(frame, 1));
+            if !belongs_to(&header, frame) || !checksum.passes(frame) {
                 return Ok(commits);
             }
             uncommitted.insert(page.into(), offset + FRAME_HEADER_BYTES as u64);
@@ -62,6 +56,53 @@ fn commits(store: &Store, wal: Content) -> Result<Pages> {
         }
     }
     Ok(commits)
+}
+
+/// The size of a log's pages, and the checksum that its first frame goes on from. `None` unless `header` is whole and sound.
+fn parse_header(header: &[u8]) -> Option<(usize, Checksum)> {
+    let header = header.get(..HEADER_BYTES)?;
+    let (magic, page_bytes) = (word(header, 0), word(header, 2));
+    let mut checksum = Checksum { is_big_endian: magic & 1 == 1, sums: [0; 2] };
+    checksum.add(&header[..24]);
+    let is_known = (magic & !1, word(header, 1)) == (MAGIC, VERSION) && Pages::is_size(page_bytes.into());
+    (is_known && checksum.is(&header[24..])).then_some((page_bytes as usize, checksum))
+}
+
+/// Whether `frame` names a page, and has been written since the log got this `header`.
+fn belongs_to(header: &[u8], frame: &[u8]) -> bool {
+    word(frame, 0) != 0 && frame[8..16] == header[16..24]
+}
+
+/// Whether the checksums run on unbroken to a commit frame, from one of the frames that have just been `written` to.
+/// That is so after a transaction's last write, whichever that is. `None` if `read` fails, which gives a part of the log's `size` bytes.
+pub(super) async fn reaches_commit<Read: Future<Output = Option<Bytes>>>(
+    header: &[u8],
+    size: u64,
+    written: Range<u64>,
+    read: impl Fn(Range<u64>) -> Read,
+) -> Option<bool> {
+    let Some((page_bytes, checksum)) = parse_header(header) else { return Some(false) };
+    let (first, frame_bytes) = (HEADER_BYTES as u64, (FRAME_HEADER_BYTES + page_bytes) as u64);
+    let header_at = |at: u64| read(at..at + FRAME_HEADER_BYTES as u64);
+    let mut at = first + written.start.saturating_sub(first) / frame_bytes * frame_bytes;
+    while at + frame_bytes <= size {
+        let (frame, next) = (header_at(at).await?, at + frame_bytes);
+        let is_commit = word(&frame, 1) > 0;
+        // This spares most of a long transaction's frames their checksums.
+        let may_lead_to_commit = belongs_to(header, &frame)
+            && (is_commit || next + frame_bytes <= size && belongs_to(header, &header_at(next).await?));
+        let is_sound = may_lead_to_commit && {
+            let before = if at == first { None } else { Some(header_at(at - frame_bytes).await?) };
+            let sums = before.map_or(checksum.sums, |before| [word(&before, 4), word(&before, 5)]);
+            Checksum { sums, ..checksum }.passes(&read(at..next).await?)
+        };
+        match is_sound {
+            true if is_commit => return Some(true),
+            false if next >= written.end => break,
+            _ => at = next,
+        }
+    }
+    Some(false)
 }
 
 /// It runs on from the log's header through all of its frames.
@@ -78,6 +119,13 @@ impl Checksum {
             *first = first.wrapping_add(read(*even)).wrapping_add(*second);
             *second = second.wrapping_add(read(*odd)).wrapping_add(*first);
         }
+    }
+
+    /// Runs on through `frame`. Returns whether that gives the sum which the frame has.
+    fn passes(&mut self, frame: &[u8]) -> bool {
+        self.add(&frame[..8]);
+        self.add(&frame[FRAME_HEADER_BYTES..]);
+        self.is(&frame[16..])
     }
 
     fn is(&self, stored: &[u8]) -> bool {

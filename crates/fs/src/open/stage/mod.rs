@@ -87,6 +87,8 @@ pub(crate) struct Stage {
     extents: Extents,
     /// Offsets count from the end of the base, wherever that is by the time of the save.
     appending: bool,
+    /// They count from here instead.
+    appends_at: Option<u64>,
     /// The shortest that the file was truncated to. Nothing of the base survives beyond it.
     cut: Option<u64>,
     /// Since the file was last emptied, something other than an append has changed it.
@@ -108,6 +110,7 @@ impl Stage {
         Self {
             extents,
             appending,
+            appends_at: None,
             cut: None,
             has_offsets: false,
             end: 0,
@@ -123,6 +126,7 @@ impl Stage {
     pub fn takes(&self, edit: &Edit) -> bool {
         let fits = match edit {
             Edit::Truncate(0) => return true,
+            _ if self.appends_at.is_some() => false,
             Edit::Append(_) => self.appending || self.cut.is_some(),
             _ => !self.appending,
         };
@@ -147,7 +151,7 @@ impl Stage {
                 self.settle();
                 self.extents.remove(size..u64::MAX);
                 self.cut = Some(self.cut.map_or(size, |cut| cut.min(size)));
-                (self.end, self.appending) = (size, false);
+                (self.end, self.appending, self.appends_at) = (size, false, None);
                 if size == 0 {
                     self.allowance.give_all_back();
                 }
@@ -177,6 +181,12 @@ impl Stage {
 
     /// Whether it leaves all of any base as it is.
     pub fn only_appends(&self) -> bool {
+        self.appending && self.appends_at.is_none()
+    }
+
+    /// If it has nothing but appends, they now begin at `offset`, or else at the base's end again. Returns whether it has.
+    pub fn put_appends_at(&mut self, offset: Option<u64>) -> bool {
+        self.appends_at = offset.filter(|_| self.appending);
         self.appending
     }
 
@@ -322,8 +332,7 @@ impl Stage {
     pub fn size(&self, base_size: u64) -> u64 {
         match self.cut {
             Some(_) => self.end,
-            None if self.appending => base_size + self.end,
-            None => base_size.max(self.end),
+            None => base_size.max(self.origin(base_size) + self.end),
         }
     }
 
@@ -373,7 +382,7 @@ impl Stage {
     }
 
     fn origin(&self, base_size: u64) -> u64 {
-        if self.appending { base_size } else { 0 }
+        if self.appending { self.appends_at.unwrap_or(base_size) } else { 0 }
     }
 }
 
