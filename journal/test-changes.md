@@ -885,3 +885,9 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 |---|---|---|
 | `samba-client-that-returns-finds-its-writes`, the file `appended` | The write must now be refused, and must leave the old version as it was. After a read, the same write must work. The demands on the result, and on needless copies, are as before | None yet |
 | `samba-save-after-lost-connection-gets-the-halfs-bytes`, the file `longer` | Likewise, and the new length must not reach the old version | None yet |
+## Retiring a site whose saves are only announced
+
+| Test | Change | Verdict |
+|---|---|---|
+| `lost-new-file-leaves-no-record`, `old-version-comes-back-open`, `retired-sites-bundle-brings-no-missing-save`, `relayed-save-is-given-up-behind-cut` | Each retired a silent site with an incoming save, which the manual says is refused, and now is. They pass `--lose-history`, and demand all that they did | |
+| `a_retired_site_is_refused_and_waited_for_no_more…` | Likewise. It first demands the refusal, with the file's name | |
