@@ -876,3 +876,9 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 | The reference, for a version that a lasting record keeps | A successor that the site has shown goes on hiding it after being forgotten. The reference had expected a restored site to show bytes that it had long replaced | Accepted, by a reader. The old reference demanded a step back, and the comparison is still exact |
 | `Terminates` | Its 120 s leave out the time that the seed's thread waits for a processor. One that sleeps fails as before, and a new test has one spin | Accepted, by a reader. The limit is there for endless loops and deadlocks, and both still use it up |
 | The reference, for a directory that has yielded | It stays behind the file whose name it wants, as it did before logs were sorted by their standing. Three older tests of thefts demand that | Accepted, by a reader. It restores a rule, and the comparison is still exact |
+
+## An emptying that takes an overwrite over
+
+| Test | Change | Verdict |
+|---|---|---|
+| `file_state/tests/model.rs` | A handle that empties a file which is empty only by the other's unfinished overwrite now counts as having cut bytes. So its first append no longer makes the file a log that is whole by itself. Half a version is judged in more cases, and "a whole version is held back" in as many fewer | None yet |

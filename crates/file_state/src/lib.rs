@@ -4,6 +4,7 @@
 //!    An append is whole by itself. A close saves, but finishes nothing, since the kernel does not say which is the last.
 //! 2. While a version has an unfinished handle's writes, the site *holds* it: other sites keep the last finished one.
 //! 3. Emptying the file wipes out what others have written, so nobody waits for them, unless they have emptied it too.
+//!    Whoever empties it takes an unfinished overwrite over. If that was refused, only a write makes it good.
 //! 4. Handles that each change their own records might never all be between two changes. So one's sync finishes the others.
 //! 5. If the node dies, what is held becomes a copy. It keeps the name only within a second of a close that may have been the last.
 //!
@@ -257,12 +258,21 @@ impl FileState {
             held = Held::Half;
             self.told.get_or_insert_default();
         }
+        let (mut overwrites, mut owed) = (false, None);
         if *write == Write::Truncate(0) {
+            // The file may be empty only because another has begun to overwrite it. This handle then takes that over.
+            overwrites =
+                self.writers.values().any(|it| it.is_unfinished() && it.change == Change::Overwritten);
+            // Another's bytes can be cut on purpose, as a log's are. Otherwise this is one more try at the refused save.
+            let mut tries = self.writers.keys().filter(|id| **id == handle || size == 0);
+            owed = tries.find_map(|id| self.refusal(*id, true)).map(Shortfall::new);
             for (id, other) in &mut self.writers {
-                other.refused = None;
-                if *id != handle && !other.began_afresh() {
+                let is_wiped = *id != handle && !other.began_afresh();
+                if other.refused.take().is_some() || is_wiped {
                     // The site's version has the other's writes until the truncation is saved.
                     held = held.max(other.held);
+                }
+                if is_wiped {
                     other.reset();
                 }
             }
@@ -270,6 +280,9 @@ impl FileState {
         let writer = self.writers.entry(handle).or_default();
         writer.note(write, size, is_first);
         writer.held = writer.held.max(held);
+        if overwrites {
+            (writer.change, writer.refused) = (Change::Overwritten, owed);
+        }
         if self.writers.values().filter(|it| it.keeps_records()).count() > 1 {
             self.writers.values_mut().for_each(|it| it.has_partner |= it.keeps_records());
         }
@@ -280,8 +293,13 @@ impl FileState {
     fn refuse(&mut self, handle: HandleId, write: &Write, errno: i32) {
         // A program may do without the room that it asks for ahead. One that has emptied the file, and writes no more, has given up.
         let is_for_room = matches!(write, Write::Grow(_));
+        let is_held_empty = self.writers.values().any(|it| it.word == Word::ClosedEmpty && it.is_held());
         if let Some(writer) = self.writers.get_mut(&handle).filter(|it| !is_for_room || it.began_afresh()) {
             writer.refused.get_or_insert(Shortfall::new(errno)).add(write);
+            // A shell has emptied the file for this command, so that emptying must not be finished without it.
+            if is_held_empty && writer.began_afresh() {
+                writer.held = Held::Half;
+            }
         }
     }
 

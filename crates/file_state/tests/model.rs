@@ -119,7 +119,7 @@ struct Pending {
     /// The first version that has it.
     version: usize,
     edit: Edit,
-    /// The file had no bytes.
+    /// The file had no bytes, nor does this take over the other handle's overwrite.
     was_empty: bool,
     /// Its handle has since appended the first bytes.
     begins_log: bool,
@@ -189,7 +189,9 @@ impl Both {
         let mut has_vouched = false;
         match call {
             Call::Edit(by, edit) => {
-                let (spares_other, was_empty) = (model.has_emptied(1 - by), model.size == 0);
+                let is_cut = |it: &Pending| it.edit != Edit::Append && !it.was_empty;
+                let takes_over = edit == Edit::Empty && model.of(1 - by).any(is_cut);
+                let (spares_other, was_empty) = (model.has_emptied(1 - by), model.size == 0 && !takes_over);
                 for it in
                     model.pending.iter_mut().filter(|it| edit == Edit::Empty && it.by != by && !spares_other)
                 {
