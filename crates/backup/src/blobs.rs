@@ -69,17 +69,24 @@ impl Catalogue<'_> {
     }
 
     pub fn all(&self) -> impl Iterator<Item = Result<(ObjectId, Vec<Part>)>> {
-        self.0
-            .scan(Vec::new())
-            .map(|row| row.and_then(|(key, value)| Ok((Key::split_object(&key[1..]).0, parts(&value)?))))
+        self.0.scan(Vec::new()).map(|row| entry(&row?))
     }
+
+    /// What the page there lists.
+    pub fn page(&self, spot: Spot) -> Result<Vec<(ObjectId, Vec<Part>)>> {
+        self.0.read(spot)?.iter().map(entry).collect()
+    }
+}
+
+fn entry((key, value): &Row) -> Result<(ObjectId, Vec<Part>)> {
+    Ok((Key::split_object(&key[1..]).0, parts(value)?))
 }
 
 fn key(object: ObjectId) -> Vec<u8> {
     [&[Table::Objects as u8], Key::of(object).as_ref()].concat()
 }
 
-pub(crate) fn parts(value: &[u8]) -> Result<Vec<Part>> {
+fn parts(value: &[u8]) -> Result<Vec<Part>> {
     codec::decode(value)
         .map_err(|error| Error::Refused(format!("the backup seems to be of a later release: {error}")))
 }

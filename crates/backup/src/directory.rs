@@ -4,39 +4,69 @@ use std::fmt;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use hawser_content::Bucket;
-use rustix::fs::{Advice, CWD, RenameFlags};
+use rustix::fs::{Advice, CWD, Mode, OFlags, RenameFlags};
 use rustix::io::Errno;
 
 use crate::{Error, Result, at};
 
 /// Where backups lie on a disk. Only their owner can read them.
-pub struct Directory(pub PathBuf);
+///
+/// It holds the directory open and works beneath that, so it stays on one disk whatever is mounted or unmounted meanwhile.
+pub struct Directory {
+    /// As it was given.
+    name: PathBuf,
+    /// Leads to the open directory.
+    root: PathBuf,
+    _descriptor: OwnedFd,
+}
 
 impl Directory {
+    /// Opens one that exists.
+    pub fn open(name: PathBuf) -> Result<Self> {
+        match rustix::fs::open(&name, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()) {
+            Err(Errno::NOENT) => {
+                Err(Error::Refused(format!("there is no backup in {}", name.join("").display())))
+            }
+            opened => {
+                let descriptor = opened.map_err(at(&name))?;
+                let root = PathBuf::from(format!("/proc/self/fd/{}", descriptor.as_raw_fd()));
+                // Without `/proc`, every object would seem to be missing.
+                root.metadata().map_err(at(&root))?;
+                Ok(Self { name, root, _descriptor: descriptor })
+            }
+        }
+    }
+
+    /// Whether backups have been begun in `dir`.
+    pub fn is_begun(dir: &Path) -> bool {
+        dir.join(crate::vault::MARKER).exists()
+    }
+
     /// Refuses one that has other things than backups in it.
     pub fn for_writing(dir: PathBuf) -> Result<Self> {
-        if !dir.join(crate::vault::MARKER).exists() {
+        if !Self::is_begun(&dir) {
             make_empty(&dir)?;
         }
-        Ok(Self(dir))
+        Self::open(dir)
     }
 
     fn write(&self, key: &str, bytes: &[u8], flags: RenameFlags) -> io::Result<()> {
-        let path = self.0.join(key);
+        let path = self.root.join(key);
         let partial = path.with_extension(partial_name());
         let write = || {
-            DirBuilder::new().recursive(true).mode(0o700).create(path.parent().unwrap_or(&self.0))?;
+            DirBuilder::new().recursive(true).mode(0o700).create(path.parent().unwrap_or(&self.root))?;
             let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&partial)?;
             file.write_all(bytes)?;
             file.sync_all()?;
             // Reading it back must then go to the disk.
             let _ = rustix::fs::fadvise(&file, 0, None, Advice::DontNeed);
             rename(&partial, &path, flags)?;
-            let mut above = path.ancestors().skip(1).take_while(|dir| dir.starts_with(&self.0));
+            let mut above = path.ancestors().skip(1).take_while(|dir| dir.starts_with(&self.root));
             above.try_for_each(|dir| File::open(dir)?.sync_all())
         };
         write().inspect_err(|_| drop(fs::remove_file(&partial)))
@@ -86,7 +116,7 @@ impl Bucket for Directory {
     }
 
     fn get(&self, key: &str, range: Option<Range<u64>>) -> io::Result<Option<Vec<u8>>> {
-        let Some(mut file) = if_found(File::open(self.0.join(key)))? else { return Ok(None) };
+        let Some(mut file) = if_found(File::open(self.root.join(key)))? else { return Ok(None) };
         let Range { start, end } = range.unwrap_or(0..crate::vault::MAX_OBJECT_BYTES);
         let length = end.min(file.metadata()?.len()).saturating_sub(start);
         let mut bytes = Vec::with_capacity(length as usize);
@@ -96,7 +126,7 @@ impl Bucket for Directory {
 
     /// The prefix must be a whole key, or a directory with its `/`.
     fn list(&self, prefix: &str) -> io::Result<Vec<(String, u64)>> {
-        let path = self.0.join(prefix);
+        let path = self.root.join(prefix);
         let Some(metadata) = if_found(path.metadata())? else { return Ok(Vec::new()) };
         if !metadata.is_dir() {
             return Ok(vec![(prefix.to_owned(), metadata.len())]);
@@ -109,7 +139,7 @@ impl Bucket for Directory {
     }
 
     fn delete(&self, key: &str) -> io::Result<()> {
-        let path = self.0.join(key);
+        let path = self.root.join(key);
         let removed = if_found(fs::remove_file(&path))?;
         removed.and(path.parent()).map_or(Ok(()), |dir| File::open(dir)?.sync_all())
     }
@@ -124,6 +154,6 @@ fn if_found<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
 
 impl fmt::Debug for Directory {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}", self.0.join("").display())
+        write!(f, "{}", self.name.join("").display())
     }
 }

@@ -46,6 +46,7 @@ type OpenPack = (u64, u64, Box<dyn Object>);
 
 impl Vault {
     pub(crate) fn read<T: DeserializeOwned>(&self, Spot { pack, offset, length }: Spot) -> Result<T> {
+        self.packs_read.lock().insert(pack);
         let (name, mut open) = (name_of(pack), self.open_packs.0.lock());
         let (_, position, mut object) =
             match open.iter().position(|it| it.0 == pack).and_then(|at| open.remove(at)) {
@@ -166,7 +167,7 @@ mod tests {
                 .unwrap();
             let open = || {
                 let key = is_encrypted.then(|| Key::read(&dir.path().join("key")).unwrap());
-                Vault::open_or_make(Arc::new(Directory(dir.path().into())), key).unwrap()
+                Vault::open_or_make(Arc::new(Directory::open(dir.path().into()).unwrap()), key).unwrap()
             };
             let (vault, records) = (open(), ["keel", "hull", "mast"]);
             let spots = std::thread::scope(|scope| {

@@ -1,22 +1,17 @@
-//! Removing old backups, and the packs that only they use.
+//! Removing old backups, and the packs that only they use. **Only the reader says what a backup needs:** each backup that
+//! stays is read through, as by `verify`, and every pack which that has touched stays too.
 //!
 //! It needs no node and no lock. The newest backup always stays, and a run that is under way shares only what that one leads to.
-//! Manifests go first, then a note names the packs, and only then do those go. So an interrupted run leaves no backup with a
-//! hole in it, and the next `create` does not take the missing packs for damage.
+//! Manifests go before packs, so an interrupted run leaves no backup with a hole in it. A note names the packs that go. It is
+//! only a hint, which spares the next `create` reading the newest backup to learn that they are not missed.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
 
-use hawser_content::{MIN_CHUNK_BYTES, is_hole};
-
-use crate::blobs::{Part, parts};
-use crate::packs::{Inventory, Spot, name_of};
-use crate::pages::Pages;
+use crate::packs::{Inventory, name_of};
 use crate::{Error, Result, Vault, Watcher, manifest};
 
 const NOTES: &str = "pruned/";
-
-/// Beyond this it forgets which records it has read, which costs only time.
-const MOST_VISITED: usize = 1 << 22;
 
 /// What pruning would remove.
 pub struct Pruning<'a> {
@@ -25,51 +20,57 @@ pub struct Pruning<'a> {
     pub numbers: Vec<u64>,
     /// The packs that go.
     packs: Inventory,
+    /// Those that go or are gone, and that no sound note names.
+    unnoted: Vec<u64>,
     /// Those that the other backups need.
     needed: Inventory,
 }
 
 impl Vault {
-    /// Plans to remove all but the newest `keep` backups. It fails if one of those is damaged, since what that needs is then unknown.
+    /// Plans to remove all but the newest `keep` backups. It fails if one of those is damaged.
     pub fn plan_pruning(&self, keep: usize, watcher: &mut dyn Watcher) -> Result<Pruning<'_>> {
         let mut numbers = self.numbers()?;
         let kept = numbers.split_off(numbers.len().saturating_sub(keep.max(1)));
-        let (mut reach, mut known) = (Reach::default(), Inventory::new());
-        let mut has_whole = false;
+        let needed = self.packs_needed_by(&kept, watcher)?;
+        let (mut known, mut has_whole) = (Inventory::new(), false);
         for number in kept {
             let manifest = self.manifest(number)?;
             has_whole |= manifest.tally.lacking == 0;
             known.extend(self.read::<Inventory>(manifest.inventory)?);
-            reach.add(self, &manifest, watcher)?;
         }
         if !has_whole && !numbers.is_empty() {
             return Err(Error::Refused(
                 "each backup that would stay lacks files, which an older one may have\nhint: keep more, or first make a whole one".into(),
             ));
         }
+        let noted = self.pruned_packs()?;
+        let mut waste = BTreeSet::from_iter(known.keys().chain(&noted).copied());
         // A backup's own inventory lies in a pack that it does not list. The next backup does not list that either.
-        let mut candidates = BTreeSet::from_iter(known.keys().copied().chain(self.pruned_packs()?));
-        candidates
-            .extend(numbers.iter().filter_map(|number| Some(self.manifest(*number).ok()?.inventory.pack)));
+        waste.extend(numbers.iter().filter_map(|number| Some(self.manifest(*number).ok()?.inventory.pack)));
+        waste.retain(|pack| !needed.contains(pack));
         let mut packs = self.stored_packs()?;
-        packs.retain(|pack, _| candidates.contains(pack) && !reach.packs.contains(pack));
-        known.retain(|pack, _| reach.packs.contains(pack));
-        let pruning = Pruning { vault: self, numbers, packs, needed: known };
+        packs.retain(|pack, _| waste.contains(pack));
+        known.retain(|pack, _| needed.contains(pack));
+        let unnoted = waste.difference(&noted).copied().collect();
+        let pruning = Pruning { vault: self, numbers, packs, unnoted, needed: known };
         pruning.require_needed_packs().map(|()| pruning)
     }
 
-    /// The packs that have been removed on purpose, or are about to be.
+    /// Packs that have been removed on purpose, or are about to be. A damaged note is passed over.
     pub(crate) fn pruned_packs(&self) -> Result<BTreeSet<u64>> {
         let mut packs = BTreeSet::new();
         for (name, _) in self.list_whole(NOTES)? {
-            packs.extend(self.get_record::<Vec<u64>>(&name)?);
+            match self.get_record::<Vec<u64>>(&name) {
+                Err(Error::Damaged(..)) => {}
+                noted => packs.extend(noted?),
+            }
         }
         Ok(packs)
     }
 }
 
 impl Pruning<'_> {
-    /// The room that it frees.
+    /// The size of what it deletes.
     pub fn bytes(&self) -> u64 {
         self.packs.values().sum()
     }
@@ -81,68 +82,38 @@ impl Pruning<'_> {
         if let Some(number) = vault.numbers()?.into_iter().find(|number| self.numbers.contains(number)) {
             return Err(Error::Refused(format!("backup {number} is still listed in {}", vault.address(""))));
         }
-        if !self.packs.is_empty() {
-            let name = format!("{NOTES}{:016x}", rand::random::<u64>());
-            vault.put_record(&name, &Vec::from_iter(self.packs.keys()))?;
-        }
+        let is_noted = self.note_if_there_is_room()?;
         self.packs.keys().try_for_each(|pack| vault.delete(&name_of(*pack)))?;
+        if !is_noted {
+            self.note_if_there_is_room()?;
+        }
         if let Some(pack) = vault.stored_packs()?.into_keys().find(|pack| self.packs.contains_key(pack)) {
             return Err(Error::Refused(format!("{} is still there", vault.address(&name_of(pack)))));
         }
         self.require_needed_packs()
     }
 
+    /// Whether the room of what has been deleted is free. A bucket that keeps versions only hides an object.
+    pub fn has_freed_room(&self) -> bool {
+        !self.vault.has_kept_deleted()
+    }
+
+    /// Returns whether there was.
+    fn note_if_there_is_room(&self) -> Result<bool> {
+        if self.unnoted.is_empty() {
+            return Ok(true);
+        }
+        match self.vault.put_record(&format!("{NOTES}{:016x}", rand::random::<u64>()), &self.unnoted) {
+            Err(Error::Io(_, error))
+                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+            {
+                Ok(false)
+            }
+            noted => noted.map(|()| true),
+        }
+    }
+
     fn require_needed_packs(&self) -> Result<()> {
         self.vault.check_inventory(&self.needed)?.pop().map_or(Ok(()), |(_, damage)| Err(damage))
-    }
-}
-
-/// The packs that some backups lead to.
-#[derive(Default)]
-struct Reach {
-    packs: HashSet<u64>,
-    visited: HashSet<Spot>,
-}
-
-impl Reach {
-    fn add(&mut self, vault: &Vault, manifest: &manifest::Manifest, watcher: &mut dyn Watcher) -> Result<()> {
-        self.packs.extend([manifest.rows, manifest.catalogue, manifest.inventory].map(|spot| spot.pack));
-        self.packs.extend(Pages::open(vault, manifest.rows)?.spots().map(|spot| spot.pack));
-        let catalogue = Pages::open(vault, manifest.catalogue)?;
-        for spot in catalogue.spots() {
-            if self.visit(spot) {
-                for (_, row) in catalogue.read(spot)?.iter() {
-                    let files = parts(row)?;
-                    watcher.advance(files.iter().map(|file| file.content.size).sum());
-                    self.add_files(vault, files)?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Reads their lists of chunks, and of the chunks only those that may be a whole file's list.
-    fn add_files(&mut self, vault: &Vault, mut ahead: Vec<Part>) -> Result<()> {
-        while let Some(part) = ahead.pop() {
-            if !is_hole(part.content) && self.visit(part.spot) && part.content.size > MIN_CHUNK_BYTES as u64 {
-                let (blob, children) = vault.blob(part)?;
-                match blob.level() {
-                    ..=1 => self
-                        .packs
-                        .extend(children.iter().filter(|it| !is_hole(it.content)).map(|it| it.spot.pack)),
-                    _ => ahead.extend(children),
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns whether it is the first time.
-    fn visit(&mut self, spot: Spot) -> bool {
-        if self.visited.len() >= MOST_VISITED {
-            self.visited.clear();
-        }
-        self.packs.insert(spot.pack);
-        self.visited.insert(spot)
     }
 }

@@ -1,6 +1,6 @@
 //! One backup, opened: checking it, and making a node's stores from it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
@@ -39,6 +39,25 @@ impl Vault {
             let which = number.map_or("finished backup".to_owned(), |number| format!("backup {number}"));
             Error::Refused(format!("there is no {which} in {}", self.address("")))
         })?;
+        self.open_backup(number)
+    }
+
+    /// Reads those backups through, and returns the packs that they lie in. It fails at the first damage.
+    pub(crate) fn packs_needed_by(
+        &self,
+        numbers: &[u64],
+        watcher: &mut dyn Watcher,
+    ) -> Result<BTreeSet<u64>> {
+        let (mut checker, mut pages) = (Checker::default(), HashSet::new());
+        self.packs_read.lock().clear();
+        for number in numbers {
+            let mut reading = Reading { watcher, goes_on: false, pages: &mut pages };
+            self.open_backup(*number)?.read_through(&mut checker, &mut reading)?;
+        }
+        Ok(std::mem::take(&mut self.packs_read.lock()))
+    }
+
+    fn open_backup(&self, number: u64) -> Result<Backup<'_>> {
         let manifest = self.manifest(number)?;
         let (rows, catalogue) = (Pages::open(self, manifest.rows)?, Pages::open(self, manifest.catalogue)?);
         let rows = Stored(rows);
@@ -64,13 +83,20 @@ impl Backup<'_> {
 
     /// Reads all of it, and tells the watcher of all damage.
     pub fn verify(&self, watcher: &mut dyn Watcher) -> Result<()> {
-        despite_damage(self.vault.read::<Inventory>(self.manifest.inventory), watcher, || {
-            "metadata".to_owned()
-        })?;
-        for page in self.rows.0.all() {
-            despite_damage(page, watcher, || "metadata".to_owned())?;
+        self.read_through(
+            &mut Checker::default(),
+            &mut Reading { watcher, goes_on: true, pages: &mut HashSet::new() },
+        )
+    }
+
+    fn read_through(&self, checker: &mut Checker, reading: &mut Reading) -> Result<()> {
+        reading.judge(self.vault.read::<Inventory>(self.manifest.inventory), || "metadata".to_owned())?;
+        for spot in self.rows.0.spots() {
+            if reading.pages.insert(spot) {
+                reading.judge(self.rows.0.read(spot), || "metadata".to_owned())?;
+            }
         }
-        self.walk_all(&mut Checker::default(), watcher)
+        self.walk_all(checker, reading)
     }
 
     /// Fills a node's two stores. The watcher hears of the files that are left out because they are damaged.
@@ -82,7 +108,8 @@ impl Backup<'_> {
         rows.sync().map_err(at(rows_dir))?;
         let store =
             hawser_content::Store::open(content_dir, Default::default()).map_err(in_store(content_dir))?;
-        self.walk_all(&mut Planter(&store, content_dir), watcher)?;
+        let mut reading = Reading { watcher, goes_on: true, pages: &mut HashSet::new() };
+        self.walk_all(&mut Planter(&store, content_dir), &mut reading)?;
         store.sync().map_err(in_store(content_dir))?;
         if self.manifest.tally.lacking == 0 {
             return Ok(());
@@ -103,19 +130,37 @@ impl Backup<'_> {
         Ok(())
     }
 
-    fn walk_all(&self, visitor: &mut impl Visitor, watcher: &mut dyn Watcher) -> Result<()> {
-        for row in self.catalogue.all() {
-            let Some((object, parts)) = despite_damage(row, watcher, || "some files".to_owned())? else {
+    fn walk_all(&self, visitor: &mut impl Visitor, reading: &mut Reading) -> Result<()> {
+        for spot in self.catalogue.0.spots() {
+            if !reading.pages.insert(spot) {
                 continue;
-            };
-            for part in parts {
-                let label = || Ok(View::new(&self.rows).label_of(object, part.content));
-                let name = || catching(label).unwrap_or_else(|_| "a file".to_owned());
-                despite_damage(self.vault.walk(part, visitor), watcher, name)?;
-                watcher.advance(part.content.size);
+            }
+            let rows = reading.judge(self.catalogue.page(spot), || "some files".to_owned())?;
+            for (object, parts) in rows.unwrap_or_default() {
+                for part in parts {
+                    let label = || Ok(View::new(&self.rows).label_of(object, part.content));
+                    let name = || catching(label).unwrap_or_else(|_| "a file".to_owned());
+                    reading.judge(self.vault.walk(part, visitor), name)?;
+                    reading.watcher.advance(part.content.size);
+                }
             }
         }
         Ok(())
+    }
+}
+
+/// One pass over one or more backups.
+struct Reading<'a> {
+    watcher: &'a mut dyn Watcher,
+    /// Damage does not end it.
+    goes_on: bool,
+    /// The pages that it has read, with all that they lead to.
+    pages: &'a mut HashSet<Spot>,
+}
+
+impl Reading<'_> {
+    fn judge<T>(&mut self, outcome: Result<T>, what: impl FnOnce() -> String) -> Result<Option<T>> {
+        if self.goes_on { despite_damage(outcome, self.watcher, what) } else { outcome.map(Some) }
     }
 }
 

@@ -1,10 +1,12 @@
 //! The place where one site's backups lie. All but its marker is encrypted if it has a key, and is read back once written.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind, Read, Seek};
 use std::sync::Arc;
 
 use hawser_content::Bucket;
 use hawser_model::codec;
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -25,6 +27,8 @@ pub struct Vault {
     bucket: Arc<dyn Bucket>,
     key: Option<Key>,
     pub(crate) open_packs: OpenPacks,
+    /// Every pack that a record has been read from, since this was last emptied.
+    pub(crate) packs_read: Mutex<BTreeSet<u64>>,
 }
 
 pub(crate) trait Object: Read + Seek + Send {}
@@ -33,7 +37,7 @@ impl<T: Read + Seek + Send> Object for T {}
 impl Vault {
     /// Opens one that exists.
     pub fn open(bucket: Arc<dyn Bucket>, key: Option<Key>) -> Result<Self> {
-        let vault = Self { bucket, key, open_packs: OpenPacks::default() };
+        let vault = Self { bucket, key, open_packs: OpenPacks::default(), packs_read: Mutex::default() };
         let (marker, place) = (vault.marker()?, vault.address(""));
         let refusal = match marker.as_deref().map(|marker| marker.strip_prefix(FORMAT.as_bytes())) {
             None if vault.numbers()?.is_empty() => format!("there is no backup in {place}"),
@@ -51,7 +55,7 @@ impl Vault {
 
     /// Like [`Self::open`], and makes it if there is none.
     pub fn open_or_make(bucket: Arc<dyn Bucket>, key: Option<Key>) -> Result<Self> {
-        let vault = Self { bucket, key, open_packs: OpenPacks::default() };
+        let vault = Self { bucket, key, open_packs: OpenPacks::default(), packs_read: Mutex::default() };
         if vault.marker()?.is_none() && vault.numbers()?.is_empty() {
             let marker = format!("{FORMAT}{}", key_line(vault.key.as_ref()));
             vault.bucket.put_new(MARKER, marker.as_bytes()).map_err(vault.failed(MARKER))?;
@@ -121,6 +125,10 @@ impl Vault {
 
     pub(crate) fn delete(&self, name: &str) -> Result<()> {
         patiently(|| self.bucket.delete(name)).map_err(self.failed(name))
+    }
+
+    pub(crate) fn has_kept_deleted(&self) -> bool {
+        self.bucket.has_kept_deleted()
     }
 
     pub(crate) fn address(&self, name: &str) -> String {

@@ -10,7 +10,7 @@ use std::fmt;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -34,6 +34,7 @@ const PACK_DEADLINE: Duration = Duration::from_secs(120);
 const SILENCE_LIMIT: Duration = Duration::from_secs(120);
 
 const CONTENT_MD5: &str = "content-md5";
+const DELETE_MARKER: &str = "x-amz-delete-marker";
 
 /// Twice the largest pack.
 const MAX_OBJECT_BYTES: u64 = 128 << 20;
@@ -65,6 +66,8 @@ pub struct S3 {
     patience: Patience,
     /// The server may be behind a slow line, and its bucket may be locked.
     is_for_backups: bool,
+    /// The server has answered a delete by adding a delete marker.
+    has_marked_delete: AtomicBool,
 }
 
 impl S3 {
@@ -109,6 +112,7 @@ impl S3 {
             skew_seconds: 0.into(),
             patience: Patience::new(BLOB_DEADLINE..PACK_DEADLINE),
             is_for_backups,
+            has_marked_delete: false.into(),
         })
     }
 
@@ -131,6 +135,11 @@ impl S3 {
                 Some(body) => self.run(request.body(body)?, deadline),
                 None => self.run(request.body(())?, deadline),
             }?;
+            if method == Method::DELETE
+                && response.headers().get(DELETE_MARKER).is_some_and(|it| it == "true")
+            {
+                self.has_marked_delete.store(true, Relaxed);
+            }
             let date = response.headers().get(header::DATE).and_then(|date| date.to_str().ok());
             if let Some(date) = date.and_then(|date| httpdate::parse_http_date(date).ok()) {
                 self.skew_seconds.store(seconds(date) - seconds(SystemTime::now()), Relaxed);
@@ -208,6 +217,10 @@ impl hawser_content::Bucket for S3 {
     fn delete(&self, key: &str) -> io::Result<()> {
         let action = self.bucket.delete_object(Some(&self.credentials), key);
         self.send(Method::DELETE, action, &[], None, PACK_DEADLINE).map(drop)
+    }
+
+    fn has_kept_deleted(&self) -> bool {
+        self.has_marked_delete.load(Relaxed)
     }
 }
 

@@ -50,6 +50,10 @@ pub trait Bucket: Debug + Send + Sync {
     fn list(&self, prefix: &str) -> io::Result<Vec<(String, u64)>>;
     /// Removes an object, if it is there.
     fn delete(&self, key: &str) -> io::Result<()>;
+    /// Whether a delete has only hidden an object, whose bytes the bucket keeps as an old version.
+    fn has_kept_deleted(&self) -> bool {
+        false
+    }
 }
 
 /// Where a store moves its packs to.

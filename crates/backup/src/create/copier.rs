@@ -61,10 +61,14 @@ impl<'a, 'scope, 'env> Copier<'a, 'scope, 'env> {
             lost.entry(want.seen.object).or_default().push(want.content);
             self.note_lack(&mut tally, &spell(&path), SAVE_WAS_LOST);
         }
+        // How many old versions are gone although they were saved at this site, and the first of them.
+        let (mut vanished, mut first_vanished) = (0, None);
         let mut holdings = view.holdings(None).peekable();
         while holdings.peek().is_some() {
-            let (mut entries, mut new) = (Vec::new(), Vec::new());
+            let (mut entries, mut new, mut saved_here) = (Vec::new(), Vec::new(), HashSet::new());
             for holding in holdings.by_ref().take(OBJECTS_AT_ONCE) {
+                let own = holding.past.iter().filter(|past| past.saved.site == view.site());
+                saved_here.extend(own.map(|past| past.content));
                 let lost = lost.get(&holding.object).map_or(&[][..], Vec::as_slice);
                 let (entry, known) = (self.look_up(holding, lost)?, new.len());
                 new.extend(entry.1.iter().filter(|(_, spot)| spot.is_none()).map(|(content, _)| *content));
@@ -90,6 +94,10 @@ impl<'a, 'scope, 'env> Copier<'a, 'scope, 'env> {
                         );
                     } else {
                         tally.has_gaps_in_history = true;
+                        if saved_here.contains(&content) {
+                            vanished += 1;
+                            first_vanished.get_or_insert_with(|| view.label_of(object, content));
+                        }
                     }
                 }
                 if !parts.is_empty() {
@@ -101,6 +109,13 @@ impl<'a, 'scope, 'env> Copier<'a, 'scope, 'env> {
                 self.earlier.note_progress(self.packer, so_far)?;
                 next_note = self.packer.stored.len() * 17 / 16 + PACKS_PER_NOTE;
             }
+        }
+        // No failure, since a site that has been recovered from the others never gets them back.
+        if let Some(first) = first_vanished.filter(|_| self.complains || tally.lacking == 0) {
+            let remark = format!(
+                "left out, since the site no longer has it. Old versions that were saved here and are gone: {vanished}"
+            );
+            self.watcher.remark(&first, &remark);
         }
         Ok((catalogue.bind(self.packer)?, tally))
     }

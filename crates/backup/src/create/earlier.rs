@@ -9,7 +9,7 @@ use crate::blobs::{Catalogue, Part};
 use crate::manifest::Manifest;
 use crate::packs::{Inventory, Packer, Spot};
 use crate::pages::Pages;
-use crate::{Error, Result, Vault};
+use crate::{Error, Result, Vault, Watcher};
 
 /// Each note has a name of its own, since a key that guards against ransomware may neither delete nor replace.
 const PROGRESS: &str = "progress/";
@@ -42,13 +42,18 @@ pub(super) struct Earlier<'a> {
 }
 
 impl<'a> Earlier<'a> {
-    pub fn find(vault: &'a Vault, numbers: &[u64], is_suspect: bool) -> Result<Self> {
+    pub fn find(
+        vault: &'a Vault,
+        numbers: &[u64],
+        is_suspect: bool,
+        watcher: &mut dyn Watcher,
+    ) -> Result<Self> {
         let (last, rows, catalogues, unfinished, inventory, large) = Default::default();
         let (number, notes) = (numbers.last().unwrap_or(&0) + 1, 0);
         let mut earlier =
             Self { vault, is_suspect, last, rows, catalogues, unfinished, inventory, large, number, notes };
         for number in numbers.iter().rev() {
-            let taken = earlier.take_in(*number);
+            let taken = earlier.take_in(*number, watcher);
             if earlier.excusing(taken)?.is_some() {
                 break;
             }
@@ -59,11 +64,17 @@ impl<'a> Earlier<'a> {
         }
     }
 
-    fn take_in(&mut self, number: u64) -> Result<()> {
+    fn take_in(&mut self, number: u64, watcher: &mut dyn Watcher) -> Result<()> {
         let last = self.vault.manifest(number)?;
         let (rows, catalogue) =
             (Pages::open(self.vault, last.rows)?, Pages::open(self.vault, last.catalogue)?);
-        self.take_in_inventory(last.inventory)?;
+        let (inventory, mut missed) = self.read_inventory(last.inventory)?;
+        if !missed.is_empty() && !self.is_suspect {
+            // They may have been pruned with no note, or with one that is damaged.
+            let needed = self.vault.packs_needed_by(&[number], watcher)?;
+            missed.retain(|(pack, _)| needed.contains(pack));
+        }
+        self.take_in_inventory(inventory, missed)?;
         (self.last, self.rows, self.catalogues) = (Some(last), Some(rows), vec![Catalogue(catalogue)]);
         Ok(())
     }
@@ -79,20 +90,25 @@ impl<'a> Earlier<'a> {
         let Progress { catalogues, inventory } = self.vault.get_record(&self.name_of_note())?;
         let opened = catalogues.iter().map(|spot| Pages::open(self.vault, *spot).map(Catalogue));
         let opened = opened.collect::<Result<Vec<_>>>()?;
-        self.take_in_inventory(inventory)?;
+        let (inventory, missed) = self.read_inventory(inventory)?;
+        self.take_in_inventory(inventory, missed)?;
         self.catalogues.extend(opened);
         self.unfinished = catalogues;
         Ok(())
     }
 
-    fn take_in_inventory(&mut self, spot: Spot) -> Result<()> {
+    /// The packs that are as the inventory says, and what is wrong with the others, unless a note of pruning names them.
+    fn read_inventory(&self, spot: Spot) -> Result<(Inventory, Vec<(u64, Error)>)> {
         let mut inventory: Inventory = self.vault.read(spot)?;
-        let pruned = self.excusing(self.vault.pruned_packs())?.unwrap_or_default();
+        let pruned = self.vault.pruned_packs()?;
         inventory.retain(|pack, _| !pruned.contains(pack));
-        for (pack, damage) in self.vault.check_inventory(&inventory)? {
-            self.excusing::<()>(Err(damage))?;
-            inventory.remove(&pack);
-        }
+        let missed = self.vault.check_inventory(&inventory)?;
+        missed.iter().for_each(|(pack, _)| _ = inventory.remove(pack));
+        Ok((inventory, missed))
+    }
+
+    fn take_in_inventory(&mut self, inventory: Inventory, mut missed: Vec<(u64, Error)>) -> Result<()> {
+        self.excusing(missed.pop().map_or(Ok(()), |(_, damage)| Err(damage)))?;
         self.inventory.extend(inventory);
         Ok(())
     }

@@ -31,7 +31,7 @@ impl Vault {
         repair: bool,
         watcher: &mut dyn Watcher,
     ) -> Result<(Summary, u64)> {
-        let mut earlier = Earlier::find(self, &self.numbers()?, repair)?;
+        let mut earlier = Earlier::find(self, &self.numbers()?, repair, watcher)?;
         thread::scope(|scope| {
             let mut packer = Packer::new(self, scope);
             let mut tries = 1..=MOST_TRIES;
@@ -43,6 +43,9 @@ impl Vault {
                 }
                 earlier.add(&manifest)?;
             };
+            if let Some((_, damage)) = self.check_inventory(&packer.stored)?.pop() {
+                return Err(damage);
+            }
             let summary = self.add_manifest(earlier.number, &manifest)?;
             earlier.forget_progress();
             Ok((summary, packer.stored.values().sum()))

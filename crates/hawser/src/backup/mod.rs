@@ -36,11 +36,11 @@ pub(crate) enum Command {
         /// Read all that is shared with earlier backups, and store again what is damaged
         #[arg(long)]
         repair: bool,
-        /// Go ahead, although the disk that used to be mounted above the directory is not there
+        /// Go ahead, although no disk is mounted above the directory where one is expected
         #[arg(long)]
         no_disk: bool,
     },
-    /// Remove old backups, and free the room that only they use. It needs no node
+    /// Remove old backups, and free the room that only they use. It reads all that stays, and needs no node
     Prune {
         #[command(flatten)]
         place: Place,
@@ -166,13 +166,13 @@ fn create(place: &Place, node: Running, repair: bool, no_disk: bool, screen: &mu
         source.take_turn(address.clone(), true)?;
     }
     let used = source.mount_points()?;
+    let (mount_point, given_up) = (target.mount_point()?, target.absent_disks(&used)?);
     if !no_disk {
         target.require_disk(&used)?;
     }
-    let (mount_point, given_up) = (target.mount_point()?, target.absent_disks(&used)?);
     // The disk is remembered first, since it may go away before this backup has ended.
-    source.note(BackupNews::Begun { mount_point, given_up })?;
-    let vault = target.open(key)?;
+    source.note(BackupNews::Begun { mount_point: mount_point.clone(), given_up })?;
+    let vault = target.open(mount_point.as_deref(), key)?;
     let (made, stored) =
         screen.show(|screen| vault.back_up(&mut source, repair, screen)).map_err(|error| match error {
             hawser_backup::Error::Damaged(..) => anyhow!("{error}\nhint: {REPAIR}"),
@@ -192,18 +192,29 @@ fn create(place: &Place, node: Running, repair: bool, no_disk: bool, screen: &mu
 }
 
 fn prune(vault: &Vault, keep: u32, yes: bool, screen: &mut Screen) -> Result<()> {
-    let plan = screen.show(|screen| vault.plan_pruning(keep as usize, screen))?;
+    let plan = screen.show(|screen| vault.plan_pruning(keep as usize, screen)).map_err(|error| match error {
+        hawser_backup::Error::Damaged(..) => anyhow!(
+            "{error}\nhint: nothing has been removed. `hawser backup verify --number N` says which backups are sound, and {REPAIR}"
+        ),
+        other => other.into(),
+    })?;
     let which = match plan.numbers[..] {
         [] => "no backup".to_owned(),
         [only] => format!("backup {only}"),
         [first, .., last] => format!("backups {first} to {last}"),
     };
     if !yes {
-        say!("This would remove {which}, and free {}.", size(plan.bytes()));
+        say!("This would remove {which}, and delete {}.", size(plan.bytes()));
         bail!("nothing has been done\nhint: run this again with --yes");
     }
     plan.carry_out()?;
-    Ok(writeln!(stdout(), "Removed {which}, which has freed {}.", size(plan.bytes()))?)
+    let bytes = size(plan.bytes());
+    if plan.has_freed_room() {
+        return Ok(writeln!(stdout(), "Removed {which}, which has freed {bytes}.")?);
+    }
+    writeln!(stdout(), "Removed {which}. The bucket keeps old versions, so it still holds their {bytes}.")?;
+    say!("A lifecycle rule that expires noncurrent versions frees that room.");
+    Ok(())
 }
 
 fn list(vault: &Vault, json: bool) -> Result<()> {

@@ -11,6 +11,9 @@ use hawser_bucket::S3;
 use crate::args::BadUsage;
 use crate::bundle::outside_the_tree;
 
+/// The Filesystem Hierarchy Standard sets the first two aside for mounting disks, and udisks uses the third.
+const FOR_MOUNTS: [&str; 3] = ["/media", "/mnt", "/run/media"];
+
 #[derive(clap::Args)]
 pub(crate) struct Place {
     /// A directory, or a bucket as http[s]://HOST[:PORT]/BUCKET
@@ -33,7 +36,7 @@ impl Place {
         let key = self.read_key()?;
         Ok(match self.bucket()? {
             Some(bucket) => Vault::open(Arc::new(bucket), key)?,
-            None => Vault::open(Arc::new(Directory(self.dest.clone())), key)?,
+            None => Vault::open(Arc::new(Directory::open(self.dest.clone())?), key)?,
         })
     }
 
@@ -95,14 +98,33 @@ impl Target {
             absent[0].display(),
             self.address()
         );
+        // Nothing else tells of a disk that is mounted by hand, and has not been used yet.
+        if matches!(self, Self::Directory(dir) if !Directory::is_begun(dir))
+            && let Some(above) = self.absent_disks(&FOR_MOUNTS.map(PathBuf::from))?.first()
+        {
+            bail!(
+                "{} is under {}, and no disk is mounted there\nhint: mount that disk, or add --no-disk if the \
+                 backups belong on this machine's own",
+                self.address(),
+                above.display()
+            );
+        }
         Ok(())
     }
 
-    /// Makes the place, if it has no backups yet.
-    pub fn open(self, key: Option<Key>) -> Result<Vault> {
+    /// Makes the place, if it has no backups yet. It must still be on the disk at `mount_point`.
+    pub fn open(&self, mount_point: Option<&Path>, key: Option<Key>) -> Result<Vault> {
         Ok(match self {
-            Self::Bucket(bucket) => Vault::open_or_make(bucket, key)?,
-            Self::Directory(dir) => Vault::open_or_make(Arc::new(Directory::for_writing(dir)?), key)?,
+            Self::Bucket(bucket) => Vault::open_or_make(bucket.clone(), key)?,
+            Self::Directory(dir) => {
+                let directory = Directory::for_writing(dir.clone())?;
+                ensure!(
+                    self.mount_point()?.as_deref() == mount_point,
+                    "the disk of {} has just gone",
+                    dir.display()
+                );
+                Vault::open_or_make(Arc::new(directory), key)?
+            }
         })
     }
 }
