@@ -34,7 +34,7 @@ pub struct Index {
 
 impl Index {
     pub fn open(dir: &Path) -> fjall::Result<Self> {
-        hawser_lsm::check_journals(dir)?;
+        hawser_lsm::check_before_opening(dir)?;
         let builder = Database::builder(dir).cache_size(CACHE_BYTES).max_journaling_size(JOURNAL_BYTES);
         let database = builder.worker_threads(2).open()?;
         hawser_reserve::Runway::prepare(dir)?;
@@ -52,6 +52,15 @@ impl Index {
         let blobs = database.keyspace("blobs", options)?;
         let has_remnants = blobs.prefix(REMNANT_PREFIX).next().is_some().into();
         Ok(Self { _undertaker: Undertaker::start(&blobs)?, blobs, database, has_remnants })
+    }
+
+    /// Reads from the disk what the next opening of the index in `dir` would trust.
+    pub fn check_files(&self, dir: &Path) -> fjall::Result<()> {
+        match hawser_lsm::check_in_use(dir, &self.database, &self.blobs) {
+            Err(damage) if damage.kind() == std::io::ErrorKind::InvalidData => Err(damage.into()),
+            // Any other error says nothing about them, and must not cost a rebuild.
+            _ => Ok(()),
+        }
     }
 
     pub fn get(&self, id: BlobId) -> fjall::Result<Option<Location>> {

@@ -68,6 +68,11 @@ impl ScrubPlace {
 impl Store {
     /// Goes on checking all blobs against their hashes, for about `bytes` or to the end of a pack.
     pub fn scrub(&self, after: Option<ScrubPlace>, bytes: u64) -> Result<Scrubbed> {
+        if after.is_none() {
+            // If that fails, the index is made again.
+            let index = &self.0.index;
+            index.read(&self.0.packs, |opened| opened.check_files(index.dir()))?;
+        }
         let done = self.scrub_for(after, bytes)?;
         if done.rescued > 0 {
             self.sync()?;

@@ -6,9 +6,11 @@
 //!
 //! This uses parts of fjall that are public but undocumented. Only time depends on it.
 //!
-//! [`check_journals`] makes up for gaps in fjall's recovery.
+//! [`check_before_opening`] and [`check_in_use`] make up for gaps in fjall's recovery.
 
+mod check;
 mod journals;
+mod manifests;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -19,7 +21,7 @@ use std::time::Duration;
 
 use fjall::{AbstractTree, AnyTree, Keyspace};
 
-pub use journals::check_journals;
+pub use check::{check_before_opening, check_file, check_in_use, check_table};
 
 /// What comes and goes between two rounds is missed, and what has gone keeps its space for two more.
 const ROUND: Duration = Duration::from_millis(100);

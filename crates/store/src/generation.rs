@@ -95,7 +95,7 @@ impl Generation {
 
     fn attach(dir: &Path, number: u64, must_exist: bool) -> fjall::Result<Self> {
         let path = dir.join(number.to_string());
-        hawser_lsm::check_journals(&path)?;
+        hawser_lsm::check_before_opening(&path)?;
         let database =
             Database::builder(&path).cache_size(CACHE_BYTES).worker_threads(WORKER_THREADS).open()?;
         Runway::prepare(&path)?;

@@ -82,7 +82,7 @@ impl Memory {
     ) -> Result<Self, Error> {
         let home = Home::find(data, mirror, real_source, destination).map_err(fjall::Error::Io)?;
         let path = &home.path;
-        hawser_lsm::check_journals(path).map_err(fjall::Error::Io)?;
+        hawser_lsm::check_before_opening(path).map_err(fjall::Error::Io)?;
         let database = Database::builder(path).worker_threads(1).open();
         let database = database.map_err(|error| match error {
             fjall::Error::Locked => Error::PassRunning,
