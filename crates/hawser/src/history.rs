@@ -161,6 +161,7 @@ pub(crate) fn restore(args: Restore) -> Result<()> {
             site: args.site,
             to: to.map(|it| it.1),
             confirmed: args.yes,
+            plan: None,
         };
         let is_root =
             |dir: &PathBuf| matches!(hawser_fs::locate(dir), Ok(Some(it)) if it.inside.file_name().is_none());

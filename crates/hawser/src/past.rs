@@ -129,7 +129,7 @@ pub(crate) fn go_back(
     };
     let mut report = request(&wish)?;
     print::either(json, &*report, route_in_words)?;
-    if !wish.confirmed && !report.steps.is_empty() {
+    while !wish.allows(&report) && !report.steps.is_empty() {
         if !json {
             report
                 .outcome
@@ -140,8 +140,14 @@ pub(crate) fn go_back(
         if json || !agrees()? {
             bail!("nothing has been done\nhint: to go ahead, run this again with --yes");
         }
-        wish.confirmed = true;
+        (wish.confirmed, wish.plan) = (true, report.plan.clone());
         report = request(&wish)?;
+        if !wish.allows(&report) {
+            say!(
+                "Something has changed since that plan was made, so nothing has been done. This is the plan now."
+            );
+            route_in_words(&mut stdout(), &report)?;
+        }
     }
     if !json {
         crate::history::restored(&mut stdout(), &report.outcome)?;

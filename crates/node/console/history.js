@@ -13,8 +13,9 @@ addEventListener("hashchange", () => (preview = null));
 
 export async function history({ path, jobs }) {
   const past = await api(`history/${path.join("/")}`);
+  const replaces = past.versions.filter((it) => it.state === "current").map((it) => it.id);
   const restore = (target, version, question) => action(`restore ${target.join("/")} ${version}`, "Restore", question,
-    async () => restored(await api(`restore/${target.join("/")}`, { version })));
+    async () => restored(await api(`restore/${target.join("/")}`, { version, replaces })));
   const more = !past.complete && faint("There may be more than are listed.");
   const versions = past.versions.map((version) => [
     when(version.saved.time),
@@ -73,18 +74,17 @@ function goBack(path, name) {
     preview = { wish, ...(await api(address, wish)) };
     return "";
   }
-  const { wish, at, to_bring_back, to_change, to_remove, steps, outcome } = preview ?? {};
+  const { wish, at, to_bring_back, to_change, to_remove, steps, outcome, plan } = preview ?? {};
   async function go() {
     await look();
     if (JSON.stringify(preview?.wish) !== JSON.stringify(wish)) {
       throw new Error("The time, the user or the site has been changed, so nothing was done. This is what would change now.");
     }
-    const extent = (it) => JSON.stringify([it.to_bring_back, it.to_change, it.to_remove, it.steps]);
-    if (extent(preview) !== extent({ to_bring_back, to_change, to_remove, steps })) {
+    if (preview.plan !== plan) {
       throw new Error(visible(`${name} has changed since you looked, so nothing was done. This is what would change now.`));
     }
     preview = null;
-    return restored(await api(address, { ...wish, confirmed: true }));
+    return restored(await api(address, { ...wish, confirmed: true, plan }));
   }
   return card(["Go back to a time ", faint(`(${Intl.DateTimeFormat().resolvedOptions().timeZone})`)],
     el("p", {}, fields, action("preview", "Show what would change", null, look)),

@@ -445,6 +445,41 @@ def filtered():
     until(lambda: texts("td .badge")[:2] == ["current", "committed"], "its state")
 
 
+def overtaken():
+    def save_before_the_node_hears(label, words):
+        press(label, asks=True)
+        until(lambda: browser.execute_script("return Boolean(window.letGo)"), "the request")
+        mounted("plans/a").write_text(words)
+        browser.execute_script("notice.textContent = ''; letGo(); letGo = null")
+        until(lambda: "it has changed since you looked" in browser.find_element(By.ID, "notice").text, "the refusal")
+        assert mounted("plans/a").read_text() == words
+
+    visit("history/plans")
+    fill("Time", (Path.home() / "before").read_text().strip(), submit=False)
+    press("Show what would change")
+    see("0 to bring back, 1 to change")
+    mounted("plans/a").write_text("after the preview\n")
+    press("Go back", asks=True)
+    see("plans has changed since you looked")
+    assert mounted("plans/a").read_text() == "after the preview\n"
+    browser.execute_script(HOLD_RESTORES)
+    save_before_the_node_hears("Go back", "during the dialog\n")
+
+    browser.get(f"{home}#history/plans/a")
+    see("18 B")
+    until(lambda: texts("td .badge")[:2] == ["current", "committed"], "its state")
+    save_before_the_node_hears("Restore", "during another dialog\n")
+
+
+HOLD_RESTORES = """
+const send = fetch;
+window.fetch = async (address, request) => {
+  if (/"confirmed"|"version"/.test(request.body)) await new Promise((resolve) => (window.letGo = resolve));
+  return send(address, request);
+};
+"""
+
+
 def refused():
     visit("history/hull")
     until(lambda: texts("td .badge")[:2] == ["current", "tentative"], "its state")
@@ -593,6 +628,7 @@ with webdriver.Chrome(options=options, service=Service("/usr/bin/chromedriver"))
     try:
         scenes = [work, absent, cut_off, paused, reload, double_click, stranger, crowd, changed, deleted, backlog, break_off, broken_off]
         scenes += [undrawn, kinds, filtered, refused, after_refusal, last_contact, others_backlog, no_majority, namesakes, foreign_key, legible]
+        scenes += [overtaken]
         {it.__name__: it for it in scenes}[scene]()
     except Exception:
         print(text(), browser.get_log("browser"), file=sys.stderr)

@@ -17,7 +17,6 @@ use super::comparison::has_had;
 use super::memory::Thing;
 use super::steps::{Effect, Step};
 use super::tally::Trust;
-use super::walk::os_name;
 use crate::directory::Steady;
 use crate::handle::Handle;
 use crate::mending::needs_mending;
@@ -284,48 +283,6 @@ impl Pass {
         Ok(!is_link && now[1..].iter().filter_map(|it| it.attrs.barrier()).any(|it| !passed.contains(&it)))
     }
 
-    /// Removes what the source no longer has, with all beneath it, but for what was saved, moved or made in the tree.
-    pub(super) fn remove(&mut self, path: &Path, id: u64) -> Result<(), Error> {
-        let mut pending = Vec::from_iter(self.memory.get(id)?.map(|known| (path.to_owned(), known, false)));
-        while let Some((path, known, is_emptied)) = pending.pop() {
-            let is_directory = known.body.is_directory();
-            if self.moved.contains(&known.id) {
-                continue;
-            } else if is_directory && !is_emptied {
-                let within = self.memory.within(known.id)?;
-                pending.push((path.clone(), known, true));
-                pending.extend(
-                    within.into_iter().map(|it| (path.join(os_name(&it).unwrap_or_default()), it, false)),
-                );
-                continue;
-            } else if is_directory {
-                self.flush()?;
-                if !self.memory.within(known.id)?.is_empty() {
-                    continue;
-                }
-            }
-            let mut step = Step {
-                effect: Effect::Removed,
-                is_within_removal: known.id != id,
-                ..Step::new(&path, &known)
-            };
-            if let Some(shown) = self.shown(&known)? {
-                let is_in_use = is_directory && self.stage.view().tree().list_all(shown.ino).next().is_some();
-                match self.unmoved(&known, &shown)?.filter(|_| shown.body == known.body && !is_in_use) {
-                    Some(at) if is_directory => step.calls.push(Call::RemoveDir(at)),
-                    Some(at) => step.calls.push(Call::Unlink(at, None)),
-                    None => {
-                        step.remark =
-                            Some("it was deleted at the source and changed in the tree, so it stays")
-                    }
-                }
-                step.subject = Some(shown);
-            }
-            self.push(step)?;
-        }
-        Ok(())
-    }
-
     /// Gives a directory the source's time.
     pub(super) fn date(&mut self, path: &Path, id: u64, mtime: Time) -> Result<(), Error> {
         let Some(known) = self.memory.get(id)? else { return Ok(()) };
@@ -345,7 +302,7 @@ impl Pass {
     }
 
     /// Where `shown` is, if that is where a pass has put it.
-    fn unmoved(&self, known: &Thing, shown: &Item) -> Result<Option<At>, Error> {
+    pub(super) fn unmoved(&self, known: &Thing, shown: &Item) -> Result<Option<At>, Error> {
         let at = self.stage.view().tree().locate(shown.ino);
         Ok(self.place_of(known)?.filter(|place| Some(place) == at.as_ref()))
     }

@@ -10,6 +10,7 @@ mod comparison;
 mod memory;
 mod merge;
 mod opening;
+mod removal;
 mod stage;
 mod steps;
 mod tally;

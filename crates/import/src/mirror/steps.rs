@@ -25,6 +25,8 @@ const STEPS_AT_ONCE: usize = 64;
 /// So that progress shows, and little is read twice after an interruption.
 const BYTES_AT_ONCE: u64 = 64 << 20;
 
+pub(super) const TO_REMOVE: &str = "to remove";
+
 const IN_USE: &str = "a program at this site is using it";
 const BESIDE_DATABASE: &str =
     "in the tree that name belongs to a database that is in use, or that has left a -wal or -journal file";
@@ -399,7 +401,7 @@ impl Pass {
                 "saved on both sides; the tree's version becomes a conflict copy",
             ),
             Effect::Moved => (&mut counts.mirrored.moved, "to move here"),
-            Effect::Removed => (&mut counts.mirrored.removed, "to remove"),
+            Effect::Removed => (&mut counts.mirrored.removed, TO_REMOVE),
             Effect::Uncounted => (&mut 0, ""),
         };
         *count += u64::from(changes_tree);

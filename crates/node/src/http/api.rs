@@ -28,6 +28,7 @@ use super::past::Past;
 use super::{Credential, Samples};
 use crate::access::Caller;
 use crate::control::serving;
+use crate::restore::CHANGED_SINCE_SHOWN;
 use crate::serve::{Node, Starting};
 use crate::status::spell;
 use crate::{GoBack, Restore, SiteReport, Which};
@@ -120,16 +121,22 @@ async fn history(State(node): State<Starting>, uri: Uri) -> Answer<Past> {
 #[derive(Deserialize)]
 struct Wanted {
     version: Option<String>,
+    /// The versions that the caller has seen as current.
+    replaces: Option<Vec<String>>,
 }
 
 async fn restore(
     State(node): State<Starting>,
     jobs: Extension<Arc<Jobs>>,
     uri: Uri,
-    Json(Wanted { version }): Json<Wanted>,
+    Json(Wanted { version, replaces }): Json<Wanted>,
 ) -> Answer<Value> {
     let (node, path) = (ready(&node)?.clone(), path_of(&uri)?);
-    let what = version.map_or(Restore::Deleted { since: None }, Restore::Version);
+    let what = match (version, replaces) {
+        (Some(id), Some(seen)) => Restore::Over(id, seen),
+        (Some(id), None) => Restore::Version(id),
+        (None, _) => Restore::Deleted { since: None },
+    };
     let order = Order { kind: "restore", subject: spell(&path), request: codec::encode(&(&path, &what)) };
     answer(
         jobs.run(order, async move |progress| node.restore(&Caller::ROOT, &path, &what, &progress).await)
@@ -147,20 +154,27 @@ struct Moment {
     site: Option<String>,
     #[serde(default)]
     confirmed: bool,
+    plan: Option<String>,
 }
 
 async fn go_back(
     State(node): State<Starting>,
     jobs: Extension<Arc<Jobs>>,
     uri: Uri,
-    Json(Moment { at, by, site, confirmed }): Json<Moment>,
+    Json(Moment { at, by, site, confirmed, plan }): Json<Moment>,
 ) -> Answer<Value> {
     let (node, path) = (ready(&node)?.clone(), path_of(&uri)?);
     let by = by.map(|user| block_in_place(|| crate::uid_of(user.trim()))).transpose().map_err(bad_request)?;
     let site = site.map(|site| site.trim().parse()).transpose().map_err(bad_request)?;
-    let wish = GoBack { at: Time::from_parts(at, 0), by, site, to: None, confirmed };
+    let wish = GoBack { at: Time::from_parts(at, 0), by, site, to: None, confirmed, plan };
     let order = Order { kind: "restore", subject: spell(&path), request: codec::encode(&(&path, &wish)) };
-    let work = async move |progress| node.go_back(&Caller::ROOT, &path, &wish, &progress).await;
+    let work = async move |progress| {
+        let report = node.go_back(&Caller::ROOT, &path, &wish, &progress).await?;
+        match confirmed && !wish.allows(&report) {
+            true => Err(format!("{}: {CHANGED_SINCE_SHOWN}", spell(&path))),
+            false => Ok(report),
+        }
+    };
     answer(match confirmed {
         true => jobs.run(order, work).await,
         false => work(watch::Sender::default()).await.map(|preview| json!(preview)),

@@ -54,6 +54,8 @@ const HAS_LOG: &str = "it has a -wal or -journal file, which would damage any ot
 
 const JUST_GONE: &str = "its delete is not in the history yet\nhint: repeat the command; if that does not help, see `hawser status`";
 
+pub(crate) const CHANGED_SINCE_SHOWN: &str = "it has changed since you looked, so nothing was done";
+
 /// What to bring back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Restore {
@@ -66,6 +68,8 @@ pub enum Restore {
     },
     /// One version, as a new file of this name in the same directory.
     Beside(String, Name),
+    /// One version, unless it would replace another than these.
+    Over(String, Vec<String>),
 }
 
 /// One restore under way.
@@ -139,7 +143,7 @@ impl Restorer<'_> {
         })?;
         let spot = &trail[path.len()];
         let (file, had, parent) = match (what, &spot.shown, holder(&spot.deleted)) {
-            (Restore::Version(id) | Restore::Beside(id, _), shown, _) => {
+            (Restore::Version(id) | Restore::Beside(id, _) | Restore::Over(id, _), shown, _) => {
                 let past = self.read(|view| spot.version(self.caller, view, id))?;
                 let deleted = self.read(|view| spot.deleted_with(self.caller, view, &past));
                 let parent = match deleted {
@@ -156,6 +160,9 @@ impl Restorer<'_> {
                     }
                     (Restore::Beside(_, name), Some(parent)) => (parent, name.clone()),
                     (_, Some(parent)) => (parent, name.clone()),
+                    (Restore::Over(_, seen), None) if !self.shows_one_of(spot, seen) => {
+                        return Err(CHANGED_SINCE_SHOWN.into());
+                    }
                     (_, None) => return self.replace(path, spot, past).await,
                 };
                 let PastVersion { version, attrs, .. } = past;
@@ -224,6 +231,13 @@ impl Restorer<'_> {
             }
         }
         self.refill(targets.into_values().collect(), &line).await
+    }
+
+    /// Whether what has the name at `spot` has the bytes of one of these versions.
+    fn shows_one_of(&self, spot: &Spot, ids: &[String]) -> bool {
+        let mut versions =
+            ids.iter().filter_map(|id| self.read(|view| spot.version(self.caller, view, id)).ok());
+        spot.shown.as_ref().is_some_and(|shown| versions.any(|it| it.version.body == shown.body))
     }
 
     /// Saves an old version over the one shown.

@@ -2,13 +2,14 @@
 //!
 //! Invariant: all that it does are ordinary changes by the caller, each on the premise that its subject is as the route found it.
 //! So what it replaces stays in the history, a save that is made meanwhile stays as it is, and it may stop at any point.
+//! A route that somebody has confirmed is followed only if working it out again gives the same.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::{Duration, SystemTime};
 
 use hawser_content::Purpose;
-use hawser_model::{Body, Name, SiteName, Time, UNKNOWN_USER};
-use hawser_past::{Changes, InUse, Put, Route};
+use hawser_model::{Added, Body, Name, SiteName, Time, UNKNOWN_USER, codec};
+use hawser_past::{Changes, InUse, Put, Removal, Route};
 use hawser_tree::{Ino, Item, Plan, Stamp, View};
 use hawser_wan::{UnknownSite, Waiting};
 use serde::{Deserialize, Serialize};
@@ -40,6 +41,9 @@ pub struct GoBack {
     pub to: Option<Vec<Name>>,
     /// Without this, nothing is changed.
     pub confirmed: bool,
+    /// The [plan](GoBackReport::plan) that has been confirmed. If there is another by now, nothing is changed.
+    #[serde(with = "Added::<8801>")]
+    pub plan: Option<String>,
 }
 
 /// What going back would do, and what it did.
@@ -59,6 +63,16 @@ pub struct GoBackReport {
     pub outcome: RestoreReport,
     /// If anything has been done in place: how to undo it.
     pub undo: Option<Undo>,
+    /// A hash of all the steps, with the bytes and attributes that each would replace.
+    #[serde(with = "Added::<8802>")]
+    pub plan: Option<String>,
+}
+
+impl GoBack {
+    /// Whether the node carries this out, given that it plans what `report` says.
+    pub fn allows(&self, report: &GoBackReport) -> bool {
+        self.confirmed && (self.plan.is_none() || self.plan == report.plan)
+    }
 }
 
 /// The arguments of a restore that undoes another.
@@ -110,7 +124,8 @@ impl Node {
         route.left_out.iter().for_each(|(path, excuse)| restorer.leave_out(path, &excuse.to_string()));
         open.iter().for_each(|path| restorer.leave_out(path, WRITING));
         unclaimed.iter().for_each(|path| restorer.leave_out(path, UNCLAIMED));
-        if wish.confirmed {
+        let preview = block_in_place(|| preview(&route));
+        if wish.allows(&preview) {
             // Its own changes must be of a later second than all before them, so that they can be undone alone.
             tokio::time::sleep(Duration::from_secs(1) - Duration::from_nanos(began.parts().1.into())).await;
             restorer.follow(&route).await?;
@@ -123,7 +138,7 @@ impl Node {
             by: caller.uid,
             site,
         });
-        Ok(GoBackReport { at: wish.at.to_string(), outcome: restorer.report, undo, ..preview(&route) })
+        Ok(GoBackReport { at: wish.at.to_string(), outcome: restorer.report, undo, ..preview })
     }
 }
 
@@ -206,8 +221,21 @@ fn preview(route: &Route) -> GoBackReport {
         to_change,
         to_remove: route.removals.len() as u64,
         steps: route.puts.iter().map(describe).chain(removals).take(MAX_NAMED).collect(),
+        plan: Some(hash_of(route)),
         ..GoBackReport::default()
     }
+}
+
+fn hash_of(route: &Route) -> String {
+    let mut hasher = blake3::Hasher::new();
+    for Put { now, path, thing, .. } in &route.puts {
+        let now = now.as_ref().map(|(item, path)| (path, &item.body, &item.attrs));
+        hasher.update(&codec::encode(&(now, Some((path, &thing.body, &thing.attrs)))));
+    }
+    for Removal { item, path, .. } in &route.removals {
+        hasher.update(&codec::encode(&(Some((path, &item.body, &item.attrs)), None::<()>)));
+    }
+    hasher.finalize().to_hex()[..32].to_owned()
 }
 
 /// The longest path that has all of a route's steps at or under it.

@@ -291,6 +291,21 @@ fn going_back_goes_by_the_fields_on_screen_which_outlast_a_refresh() {
 }
 
 #[test]
+fn the_console_replaces_no_save_that_it_has_not_shown() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([with_console(Site::new("bergen"))]));
+    sh(lab.mount("bergen"), "mkdir plans; echo first > plans/a");
+    converge(&lab);
+    sh(lab.dir(), "date +%FT%T > before; sleep 1");
+    sh(lab.mount("bergen"), "echo second > plans/a");
+    converge(&lab);
+    browse(&lab, "overtaken");
+    assert_eq!(sh(lab.mount("bergen"), "cat plans/a"), "during another dialog\n");
+}
+
+#[test]
 fn a_refused_restore_is_not_called_half_done() {
     if !privileged() {
         return;
