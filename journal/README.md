@@ -55,6 +55,8 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Bundles](bundles.md)
 - [Backups](backups.md)
 - [Where a backup goes, and pruning](backup-places.md)
+- [Pruning by reading](pruning-by-reading.md)
+- [The files that a start trusts](trusted-files.md)
 - [Who may speak for a site](trust.md)
 - [What a thief's entries may do](void-entries.md)
 - [Formats that only grow](formats.md)
