@@ -891,3 +891,8 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 |---|---|---|
 | `lost-new-file-leaves-no-record`, `old-version-comes-back-open`, `retired-sites-bundle-brings-no-missing-save`, `relayed-save-is-given-up-behind-cut` | Each retired a silent site with an incoming save, which the manual says is refused, and now is. They pass `--lose-history`, and demand all that they did | |
 | `a_retired_site_is_refused_and_waited_for_no_more…` | Likewise. It first demands the refusal, with the file's name | |
+## An emptying that takes an overwrite over
+
+| Test | Change | Verdict |
+|---|---|---|
+| `file_state/tests/model.rs` | A handle that empties a file which is empty only by the other's unfinished overwrite now counts as having cut bytes. So its first append no longer makes the file a log that is whole by itself. Half a version is judged in more cases, and "a whole version is held back" in as many fewer | None yet |
