@@ -71,3 +71,58 @@ impl Store {
         bytes.div_ceil(self.usable(PIECE_BYTES)) * PIECE_BYTES + 1
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::fs::MetadataExt;
+    use std::path::Path;
+
+    use super::*;
+    use crate::{BlobId, Options};
+
+    fn open(dir: &Path) -> Store {
+        Store::open(dir, Options { cache_bytes: 0, reserve_bytes: Some(32 << 20) }).unwrap()
+    }
+
+    fn chunk(seed: u8) -> Blob {
+        let mut bytes = vec![0; MAX_CHUNK_BYTES];
+        blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut bytes);
+        Blob::seal(BlobId::of(0, &bytes), 0, &bytes)
+    }
+
+    /// As a granted write does when the disk has no other room.
+    fn begin_piece(store: &Store) {
+        store.0.granted.lay().unwrap();
+        store.0.packs.append_to_piece(&[chunk(0)], &store.0.granted).unwrap().unwrap();
+    }
+
+    fn bytes_beyond_the_packs_ends(dir: &Path) -> u64 {
+        let packs = fs::read_dir(dir.join("packs")).unwrap().map(|pack| pack.unwrap().metadata().unwrap());
+        packs.map(|pack| (pack.blocks() * 512).saturating_sub(pack.len())).sum()
+    }
+
+    #[test]
+    fn the_rest_of_a_piece_is_freed_when_a_long_write_does_not_fit_in_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = open(dir.path());
+        begin_piece(&store);
+        assert!(bytes_beyond_the_packs_ends(dir.path()) > PIECE_BYTES / 2);
+        let chunks = Vec::from_iter((1..=(PIECE_BYTES / MAX_CHUNK_BYTES as u64) as u8).map(chunk));
+        store.append(&chunks, Purpose::Save).unwrap();
+        assert!(bytes_beyond_the_packs_ends(dir.path()) < PIECE_BYTES / 32);
+        assert!(store.has_sound_copy(chunk(0).id).unwrap());
+    }
+
+    #[test]
+    fn the_rest_of_a_piece_is_freed_at_the_next_start() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = open(dir.path());
+        begin_piece(&store);
+        store.sync().unwrap();
+        drop(store);
+        let store = open(dir.path());
+        assert!(bytes_beyond_the_packs_ends(dir.path()) < PIECE_BYTES / 32);
+        assert!(store.has_sound_copy(chunk(0).id).unwrap());
+    }
+}

@@ -117,6 +117,11 @@ impl Packs {
         if remote.is_none() && !stubs.is_empty() {
             return Err(Error::NeedsBucket);
         }
+        // The last run may have ended in the midst of a piece. A disk that cannot be written to keeps its rest.
+        if let Some(&last) = existing.last() {
+            let file = File::options().write(true).open(layout.path(last, Kind::Pack));
+            file.and_then(|file| hawser_reserve::trim(&file)).ok();
+        }
         existing.extend(stubs.keys());
         let last = existing.last().map_or(used, |&last| last.max(used));
         let end = Position { pack: PackId(last.0 + 1), offset: 0 };
@@ -663,6 +668,10 @@ impl Tail {
     fn close(&mut self) {
         self.stripe = None;
         if let Some(file) = self.file.take() {
+            // A pack that began as a piece has blocks beyond its end. No sweep counts those, so they must go now.
+            if let Err(error) = hawser_reserve::trim(&file) {
+                tracing::warn!(%error, "a pack keeps disk space that it does not need");
+            }
             self.unflushed.push(file);
             self.allocated_bytes = 0;
             self.end = Position { pack: PackId(self.end.pack.0 + 1), offset: 0 };

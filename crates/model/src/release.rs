@@ -68,6 +68,8 @@ impl Level {
     pub const NAMED_WRITERS: Self = Self(6);
     /// Adds [`crate::Action::Lapsed`], and the mark on a revived version that is not shown until the primary has it again.
     pub const WITHDRAWALS: Self = Self(6);
+    /// Adds the row that lists the copies which a cold start has set aside.
+    pub const HALVES_IN_DOUBT: Self = Self(6);
     /// Adds [`crate::Action::RepeatOf`].
     pub const NAMED_ORIGINALS: Self = Self(6);
     /// Adds the rows by which `stat` gives a new change time to what a merge of large directories has renamed.

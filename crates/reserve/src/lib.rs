@@ -38,6 +38,13 @@ fn allocate(file: &File, offset: u64, bytes: u64) -> io::Result<()> {
     Ok(rustix::io::retry_on_intr(|| rustix::fs::fallocate(file, ahead, offset, bytes))?)
 }
 
+/// Frees the blocks that a file has beyond its last byte, as one has that began as a piece of the [`Ballast`].
+pub fn trim(file: &File) -> io::Result<()> {
+    let metadata = file.metadata()?;
+    let may_be_piece = metadata.len() < PIECE_BYTES && allocated_bytes(&metadata) >= PIECE_BYTES;
+    if may_be_piece { file.set_len(metadata.len()) } else { Ok(()) }
+}
+
 fn allocated_bytes(metadata: &Metadata) -> u64 {
     metadata.blocks() * 512
 }

@@ -29,6 +29,8 @@ must lab kill bergen; must lab wipe bergen-1
 launch bergen-2; launch bergen-3
 lists() { on bergen-3 node list | grep -E "10.42.1.2:.*$1"; }
 must within 60 lists catching-up
+# It must not get its vote back before it is cut off, or the site would have no majority. It cannot while its log takes no entry.
+must chattr -R +i "$(data bergen-2)/log"
 must on bergen-3 recover --yes
 must lab exec bergen-2 ip link set lan0 down
 must within 60 lists down

@@ -43,7 +43,7 @@ pub enum Reclaim {
 pub(super) enum Request {
     /// The reply is [`Offer`].
     Renew(Ask),
-    /// The reply is `bool`: whether it now has so much free.
+    /// The reply is `bool`: whether it has found so much free.
     Reclaim { uid: u32, bytes: u64 },
 }
 
@@ -273,8 +273,10 @@ impl Site {
     }
 
     async fn reclaim_for(&self, uid: u32, bytes: u64) -> bool {
-        self.search_for_room(Some(uid), bytes).find().await
-            && self.content().space().is_ok_and(|space| space.free_bytes >= bytes)
+        // Room that was found and has been taken since is no reason to give up, since more may be on its way.
+        let mut search = self.search_for_room(Some(uid), bytes);
+        search.find().await
+            && (!search.is_over() || self.content().space().is_ok_and(|space| space.free_bytes >= bytes))
     }
 
     /// Sets aside what `node` asks for, as far as there is room. That ends the promises that have lapsed.

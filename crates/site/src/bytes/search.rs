@@ -222,6 +222,11 @@ impl Site {
 }
 
 impl RoomSearch<'_> {
+    /// Whether reclaiming has done all that it can for this call.
+    pub(super) fn is_over(&self) -> bool {
+        self.is_over
+    }
+
     /// Call it each time that the disk was too full. Returns whether to try again.
     pub async fn find(&mut self) -> bool {
         if self.is_over {

@@ -12,7 +12,7 @@
 //! - when a call [changes](super::overtaken) the draft, or depends on it;
 //! - when any bytes have been lost since, as the draft may have the newest that are left.
 //!
-//! What is sealed is [confined](super::confine), and a [new file](super::repeat) is deleted again if word of that comes later.
+//! What is sealed is [confined](super::confine), and a [new file](super::repeat) or [a copy of half a save](super::halves) is deleted again if word of that comes later.
 //!
 //! A draft with open files is covered only once all files that were open then have been closed. Clearing up after
 //! them is no new change, since the forgotten future had no more to go on with.
@@ -106,7 +106,10 @@ impl View<'_> {
 
     /// Whether anything waits for word of what this site did before its cold start.
     pub fn has_doubts(&self) -> bool {
-        self.header.totals.drafts_in_doubt > 0 || !self.overtaken().is_empty() || !self.repeats().is_empty()
+        self.header.totals.drafts_in_doubt > 0
+            || !self.overtaken().is_empty()
+            || !self.repeats().is_empty()
+            || !self.halves().is_empty()
     }
 
     /// Whether [`Tree::review_drafts`] has anything to do.
@@ -117,6 +120,7 @@ impl View<'_> {
         let (spare, needed) = self.sort_drafts(hindsight, has_heard);
         can_catch_up
             || !is_held_up && self.repeats().iter().any(|it| self.can_settle(it, hindsight))
+            || !is_held_up && self.halves().iter().any(|it| self.can_take_back(it, hindsight))
             || !needed.is_empty()
             || !is_held_up && spare.iter().any(|(_, draft)| self.may_drop(draft, &spare))
     }
@@ -248,6 +252,11 @@ impl Tree<'_> {
             && !self.awaits_own_files()
         {
             self.settle_repeats(hindsight, journal);
+        }
+        if self.view().halves().iter().any(|it| self.view().can_take_back(it, hindsight))
+            && !self.awaits_own_files()
+        {
+            self.take_back_halves(hindsight, journal);
         }
     }
 

@@ -13,6 +13,7 @@ mod departures;
 mod doubt;
 mod draft;
 mod edit;
+mod halves;
 mod hold;
 mod import;
 mod last_save;

@@ -265,7 +265,7 @@ impl Tree<'_> {
     }
 
     /// Deletes a file that is shown in this version, unless somebody has kept it in a conflict.
-    fn take_back(&mut self, seen: Seen, journal: &mut dyn Journal) {
+    pub(super) fn take_back(&mut self, seen: Seen, journal: &mut dyn Journal) {
         let mut faces = self.view().record(seen.object).sealed_faces(seen.object).into_iter();
         if let Some(face) = faces.find(|it| it.seen == seen && it.keepers.is_empty() && !it.is_directory()) {
             let ops = self.view().concealment(&face).into_iter().chain(Op::delete(seen, &face.place, &[]));
@@ -275,6 +275,7 @@ impl Tree<'_> {
 
     /// Once all members have acknowledged the life that sealed a draft, they have passed on what they held of earlier ones.
     pub fn forget_repeats(&mut self, is_acknowledged: impl Fn(Origin) -> bool) {
+        self.forget_halves(&is_acknowledged);
         let mut repeats = self.view().repeats();
         let life = |it: &Repeat| it.before.as_ref().map_or(it.face.seen.version.origin, |(life, _)| *life);
         if repeats.extract_if(.., |it| is_acknowledged(life(it))).count() > 0 {

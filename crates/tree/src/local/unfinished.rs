@@ -142,9 +142,11 @@ impl Edit<'_, '_> {
                 self.tree.header.next_ino();
             self.slot(slot).now = Some(stand_in.clone());
         }
+        // After a cold start a silent node's empty copy is made at once, while its draft is still known to be in doubt.
+        let is_taken_for_dead = ending == Ending::Died(node) || may_be_open && self.tree.recovering.is_some();
         let is_somebodys_work = match &stand_in {
             _ if file.body.bytes_apart().is_some() => stand_in.is_some() || !is_lock_name(&file.place.name),
-            Some(_) if ending == Ending::Died(node) && hold.was_just_closed() => true,
+            Some(_) if is_taken_for_dead && hold.was_just_closed() => true,
             Some(whole) => {
                 hold.public_attrs.is_some()
                     && notes(&file.attrs).any(|(name, value)| whole.attrs.xattrs.get(name) != Some(value))
@@ -156,7 +158,9 @@ impl Edit<'_, '_> {
             self.face(copy).pinned_from = file.pinned_from.clone().filter(|_| stand_in.is_none());
             self.mark_as_copy(copy, node, is_taken);
         }
-        Some(SetAside { file, copy, stand_in, closes })
+        let aside = SetAside { file, copy, stand_in, closes };
+        self.note_halves(&aside);
+        Some(aside)
     }
 
     /// `whole` as the version that the slot showed before, if it has the bytes of that.

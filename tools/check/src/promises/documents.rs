@@ -140,25 +140,18 @@ fn explains(evidence: &Evidence, saved: Saved, look: Look) -> bool {
             && look.call.op != Op::Survey
             && evidence.endangered(saved.call).is_some_and(survived)
     };
-    let caught_it = |backup: &Fault| {
-        backup.hits(&saved.call.node) && saved.call.start <= backup.in_force && backup.began <= saved.call.end
-    };
     // A site that is restored from a copy made in the middle of a save shows that middle, until it catches up.
     let is_half_restored = || {
-        let shows_it = |(backup, restore): (&Fault, &Fault)| {
-            caught_it(backup)
+        let caught_it = |(backup, restore): (&Fault, &Fault)| {
+            backup.hits(&saved.call.node)
+                && saved.call.start <= backup.in_force
+                && backup.began <= saved.call.end
                 && !evidence.settled_within(restore.in_force, look.call.start)
                 && evidence.last_wait_before(look.call).is_none_or(|wait| wait.start < restore.in_force)
         };
         saved.call.site() == look.call.site()
             && look.call.op != Op::Survey
-            && evidence.restored_backups(look.call).any(shows_it)
-    };
-    // The one copy that such a backup may leave holds the draft, which is empty between a redirection's two closes.
-    let is_caught_draft = || {
-        save.pattern == Pattern::Redirect
-            && is_conflict_copy(look.path)
-            && evidence.restored_backups(look.call).any(|(backup, _)| caught_it(backup))
+            && evidence.restored_backups(look.call).any(caught_it)
     };
     // Its own site shows the half under the real name until it has given the node up. A temporary file never had that name.
     let may_show_half = is_marked_unfinished(look.path)
@@ -172,7 +165,6 @@ fn explains(evidence: &Evidence, saved: Saved, look: Look) -> bool {
         && saved.call.failed_with(&[rustix::io::Errno::ROFS])
         && saved.call.site() == look.call.site();
     let left_empty = was_barred
-        || is_caught_draft()
         || save.pattern.empties() && (saved.came_apart() || half_known())
         || set_aside && save.pattern != Pattern::Patch;
     !evidence.before(look.call.end, saved.call.start)

@@ -232,10 +232,8 @@ fn a_restored_site_lacks_a_name_only_if_its_backup_caught_that_vacant() {
 }
 
 #[test]
-fn a_backup_leaves_an_empty_copy_only_of_a_redirection_that_it_caught_half_way() {
-    for (at, pattern, promises) in
-        [(1.95, Redirect, &[][..]), (1.5, Redirect, &[WholeVersions]), (1.95, Replace, &[WholeVersions])]
-    {
+fn a_backup_leaves_no_empty_copy_even_of_a_redirection_that_it_caught_half_way() {
+    for (at, pattern) in [(1.95, Redirect), (1.5, Redirect), (1.95, Replace)] {
         let mut story = Story::new();
         story.save(0.1, "ship-1", OWN, 3, None, Create);
         story.save(at, "ship-1", OWN, 4, Some(3), pattern);
@@ -245,6 +243,6 @@ fn a_backup_leaves_an_empty_copy_only_of_a_redirection_that_it_caught_half_way()
         story.ends_with(OWN, 5);
         let empty = Entry { seen: Some(Seen::Empty), ..Entry::default() };
         story.tree.insert("own/ship/1-0/plan (conflict from ship 2027-01-04 k3f9).dwg".into(), empty);
-        story.breaks(promises);
+        story.breaks(&[WholeVersions]);
     }
 }
