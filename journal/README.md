@@ -55,6 +55,8 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Bundles](bundles.md)
 - [Backups](backups.md)
 - [Where a backup goes, and pruning](backup-places.md)
+- [Pruning by reading](pruning-by-reading.md)
+- [The files that a start trusts](trusted-files.md)
 - [Who may speak for a site](trust.md)
 - [What a thief's entries may do](void-entries.md)
 - [Formats that only grow](formats.md)
@@ -136,6 +138,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [A site's nodes exclude each other](excluding-nodes.md)
 - [Stock Samba on the mount](samba.md)
 - [A module in Samba](samba-module.md)
+- [What a Samba client has asked for, and what Samba does on the way](samba-requests.md)
 
 ## Commands and the console
 

@@ -869,7 +869,7 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 |---|---|---|
 | The reference, for a revived version that the primary has let go of | It leaves the version out wherever the site says that it has withdrawn it | **Refused as written**, by a reader. To trade a taken-back `committed` for a wait is allowed, but a site could have hidden such a version at any place and any level. Accepted with the bound in the third row |
 | The reference, for an entry in a unit | It holds the entry if the site says that it waits for a lock, and that lock exists | **Refused as written**, by a reader. Any lock, anywhere, excused any entry in any unit. Accepted with the bound in the third row. That an entry *must* wait is demanded only by its two stories, and was demanded by nothing before |
-| Both of those (`check/waits.rs`) | A version is withdrawn only at level 5, and only from a place at which the site has just shown it. An entry waits only for a lock on a name that it or another held entry of a unit changes, or on that name's database or log | Accepted, by a reader. Both are stricter than the site's bare word. One lock still excuses every held entry of a unit, if one of them changes its name |
+| Both of those (`check/waits.rs`) | A version is withdrawn only at level 5 (now 6), and only from a place at which the site has just shown it. An entry waits only for a lock on a name that it or another held entry of a unit changes, or on that name's database or log | Accepted, by a reader. Both are stricter than the site's bare word. One lock still excuses every held entry of a unit, if one of them changes its name |
 | `CommitIsFinal`, `Records`, `Convergence` | The excuse for a revived version now needs a lock, a draft or level 4. Forgetting may change no author, and settled sites must name the same | Stricter, by a reader |
 | `VoidKeys` | `Lapsed` counts as word about bytes, like the `Missing` that it follows | Accepted, by a reader. It changes no file |
 | The reference keeps namesakes apart in `Quarantine/` (464a5e52) | It follows the rule of c2256cb5 | Accepted, by a reader. The comparison is still exact, and merging would join two private folders |
@@ -877,9 +877,28 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 | `Terminates` | Its 120 s leave out the time that the seed's thread waits for a processor. One that sleeps fails as before, and a new test has one spin | Accepted, by a reader. The limit is there for endless loops and deadlocks, and both still use it up |
 | The reference, for a directory that has yielded | It stays behind the file whose name it wants, as it did before logs were sorted by their standing. Three older tests of thefts demand that | Accepted, by a reader. It restores a rule, and the comparison is still exact |
 
+## A write at the old version's end
+
+`resumed-upload-is-added-to-old-version` forbids a write that two older stories demanded: the same requests, from a client whose rewrite was broken off. A mixture is worse than a refusal.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `samba-client-that-returns-finds-its-writes`, the file `appended` | The write must now be refused, and must leave the old version as it was. After a read, the same write must work. The demands on the result, and on needless copies, are as before | None yet |
+| `samba-save-after-lost-connection-gets-the-halfs-bytes`, the file `longer` | Likewise, and the new length must not reach the old version | None yet |
 ## Retiring a site whose saves are only announced
 
 | Test | Change | Verdict |
 |---|---|---|
 | `lost-new-file-leaves-no-record`, `old-version-comes-back-open`, `retired-sites-bundle-brings-no-missing-save`, `relayed-save-is-given-up-behind-cut` | Each retired a silent site with an incoming save, which the manual says is refused, and now is. They pass `--lose-history`, and demand all that they did | |
 | `a_retired_site_is_refused_and_waited_for_no_more…` | Likewise. It first demands the refusal, with the file's name | |
+## An emptying that takes an overwrite over
+
+| Test | Change | Verdict |
+|---|---|---|
+| `file_state/tests/model.rs` | A handle that empties a file which is empty only by the other's unfinished overwrite now counts as having cut bytes. So its first append no longer makes the file a log that is whole by itself. Half a version is judged in more cases, and "a whole version is held back" in as many fewer | None yet |
+## Three chance failures
+
+| Test | Change | Verdict |
+|---|---|---|
+| The checker's `WholeVersions`, for the copy that a busy backup leaves | The excuse for an empty copy is gone, so the check is again that of a7fbd9a3. Its test now demands the accusation in all three cases. [The product is mended](bugs/restored-site-leaves-empty-copy-of-finished-save.md) | Only stricter |
+| `removal-after-full-disk-drops-history`, `removing-a-silent-node-drops-history` | Each had to cut a node off in the 0.8 s between `recover` and its getting its vote back. With a `sleep 5` there the first always failed, since two voters with one cut off have no majority. That node's log is now made immutable just before `recover`, so it cannot become a voter. With the same `sleep` it holds. The cut and all verdicts are unchanged | Awaited |

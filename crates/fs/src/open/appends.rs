@@ -52,8 +52,6 @@ pub(crate) struct Habit {
     has_appended_by_flag: bool,
     /// Where its last write ended.
     next_offset: u64,
-    /// In a write-ahead log, where it has written the header of its latest commit frame.
-    pub commit_frame: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,6 +98,9 @@ impl FileSystem {
         syncs: bool,
     ) -> Result<()> {
         let handle = self.0.handles.get(id)?;
+        if handle.file.resizing.try_read().is_err() {
+            handle.file.wait_harmlessly(async { drop(handle.file.resizing.read().await) }).await;
+        }
         // The end of a write makes the kernel discard a refresh. One through the cache holds a page that it needs.
         if handle.bypasses_cache {
             // A save keeps the state for as long as it waits for the site.

@@ -15,7 +15,9 @@ use crate::shown::face::Face;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, load};
 use crate::view::Thing;
-use crate::{Fate, Ino, LastShown, Manner, Overwrites, Save, UNFINISHED_XATTR, View, is_lock_name};
+use crate::{
+    CallError, Fate, Ino, LastShown, Manner, Overwrites, Save, UNFINISHED_XATTR, View, is_lock_name,
+};
 
 /// Why a version will not be finished.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -142,9 +144,11 @@ impl Edit<'_, '_> {
                 self.tree.header.next_ino();
             self.slot(slot).now = Some(stand_in.clone());
         }
+        // After a cold start a silent node's empty copy is made at once, while its draft is still known to be in doubt.
+        let is_taken_for_dead = ending == Ending::Died(node) || may_be_open && self.tree.recovering.is_some();
         let is_somebodys_work = match &stand_in {
             _ if file.body.bytes_apart().is_some() => stand_in.is_some() || !is_lock_name(&file.place.name),
-            Some(_) if ending == Ending::Died(node) && hold.was_just_closed() => true,
+            Some(_) if is_taken_for_dead && hold.was_just_closed() => true,
             Some(whole) => {
                 hold.public_attrs.is_some()
                     && notes(&file.attrs).any(|(name, value)| whole.attrs.xattrs.get(name) != Some(value))
@@ -156,7 +160,9 @@ impl Edit<'_, '_> {
             self.face(copy).pinned_from = file.pinned_from.clone().filter(|_| stand_in.is_none());
             self.mark_as_copy(copy, node, is_taken);
         }
-        Some(SetAside { file, copy, stand_in, closes })
+        let aside = SetAside { file, copy, stand_in, closes };
+        self.note_halves(&aside);
+        Some(aside)
     }
 
     /// `whole` as the version that the slot showed before, if it has the bytes of that.
@@ -322,6 +328,21 @@ impl Edit<'_, '_> {
             }
         }
         self.urgent = true;
+    }
+
+    /// Call it when a held file's rights change. Shared bytes that release 0.3.0 has stored have the former rights, and become their owner's alone.
+    pub fn close_share(&mut self, ino: Ino) -> Result<(), CallError> {
+        let view = self.tree.view();
+        let Some(shared) = view.hold_on(ino).and_then(|hold| view.shared_file(&*hold.shared?)) else {
+            return Ok(());
+        };
+        let (before, mut closed) = (shared.attrs(), for_owner_alone(&shared.attrs()));
+        closed.xattrs.extend(before.xattrs.clone().remove_entry(UNFINISHED_XATTR));
+        if !before.same_access(&closed) {
+            self.set_attrs(shared.ino(), &before.changes_to(&closed), None)?;
+            self.urgent = true;
+        }
+        Ok(())
     }
 
     /// Call it at the end of any call. Shared bytes go with their file to another directory, which decides who may read them.
