@@ -40,3 +40,5 @@ These were weighed by reading, and have no numbers.
 - If two sites have both carried a table, a third change that cleans one of the two does not conceal the other.
 - The backup that a *save* leaves beside the new version is not closed by another site's `chmod`.
 - A backup is closed only once the primary has both changes.
+- A carried part stays committed when another site's edit has replaced its original, as the original would. A new primary may never have had those bytes. Seeds 9007199254743646 and 9007199254744385 break `NeverEarly` so, of 3,000 with units.
+  To call it tentative then would break `CommitIsFinal` instead, far more often.

@@ -902,3 +902,9 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 |---|---|---|
 | The checker's `WholeVersions`, for the copy that a busy backup leaves | The excuse for an empty copy is gone, so the check is again that of a7fbd9a3. Its test now demands the accusation in all three cases. [The product is mended](bugs/restored-site-leaves-empty-copy-of-finished-save.md) | Only stricter |
 | `removal-after-full-disk-drops-history`, `removing-a-silent-node-drops-history` | Each had to cut a node off in the 0.8 s between `recover` and its getting its vote back. With a `sleep 5` there the first always failed, since two voters with one cut off have no majority. That node's log is now made immutable just before `recover`, so it cannot become a voter. With the same `sleep` it holds. The cut and all verdicts are unchanged | Awaited |
+
+## Carried versions
+
+| Test | Change | Verdict |
+|---|---|---|
+| The reference, for `NeverEarly` | A version that only carries its original's bytes, and has claimed no name, has its CSNs if that one has. `saving-one-part-takes-shapefiles-commit-back` demands that. The reference checks that the bytes are the same, and what it demands of the primary's bytes is unchanged | |

@@ -24,7 +24,7 @@ sleep 3
 found=$(as 7002 grep -ls SECRET "$S"/survey/*)
 must on bergen-1 link skarv --resume
 settle
-must grep -qs SECRET "$B"/survey/*conflict*.dbf
+must grep -qs SECRET "$B"/survey/*.dbf
 later=$(as 7002 grep -ls SECRET "$B"/survey/* "$S"/survey/*; as 7003 grep -ls SECRET "$B"/survey/*)
 [ -z "$found$later" ] || shows "the secret rows were read aboard in \"${found##*/}\", and afterwards in \"${later##*/}\""
 holds
