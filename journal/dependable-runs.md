@@ -80,6 +80,6 @@ Before any of this, with no cores of their own, all three seeds failed, two of t
 Of the 43 stories that parity changed, 38, and `many-merged-directories-stop-the-link`, then held 15 times each beside a build. The whole runs and their author played each about five times more.
 
 Three stories showed in a partial run at a load of 300 to 700, and held in the whole runs. `root-deleting-attributes-wedges-node` had met [a real bug](bugs/root-deleting-attributes-wedges-node.md).
-`merging-large-folders-stalls-sites` judges a wait. `removal-after-full-disk-drops-history` races: it must cut a node off in the 0.8 s before that becomes a voter again. **That race is not mended.**
+`merging-large-folders-stalls-sites` judges a wait. `removal-after-full-disk-drops-history` races: it must cut a node off in the 0.8 s before that becomes a voter again. [That race is mended](test-changes.md#three-chance-failures).
 
 `make release-check` and `make demo` passed at e462ffc9, in that fresh clone.

@@ -876,3 +876,10 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 | The reference, for a version that a lasting record keeps | A successor that the site has shown goes on hiding it after being forgotten. The reference had expected a restored site to show bytes that it had long replaced | Accepted, by a reader. The old reference demanded a step back, and the comparison is still exact |
 | `Terminates` | Its 120 s leave out the time that the seed's thread waits for a processor. One that sleeps fails as before, and a new test has one spin | Accepted, by a reader. The limit is there for endless loops and deadlocks, and both still use it up |
 | The reference, for a directory that has yielded | It stays behind the file whose name it wants, as it did before logs were sorted by their standing. Three older tests of thefts demand that | Accepted, by a reader. It restores a rule, and the comparison is still exact |
+
+## Three chance failures
+
+| Test | Change | Verdict |
+|---|---|---|
+| The checker's `WholeVersions`, for the copy that a busy backup leaves | The excuse for an empty copy is gone, so the check is again that of a7fbd9a3. Its test now demands the accusation in all three cases. [The product is mended](bugs/restored-site-leaves-empty-copy-of-finished-save.md) | Only stricter |
+| `removal-after-full-disk-drops-history`, `removing-a-silent-node-drops-history` | Each had to cut a node off in the 0.8 s between `recover` and its getting its vote back. With a `sleep 5` there the first always failed, since two voters with one cut off have no majority. That node's log is now made immutable just before `recover`, so it cannot become a voter. With the same `sleep` it holds. The cut and all verdicts are unchanged | Awaited |

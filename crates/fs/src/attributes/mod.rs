@@ -157,10 +157,18 @@ impl FileSystem {
         set: SetMetadata,
     ) -> Result<Metadata> {
         self.refuse_samba_without_module(caller)?;
+        let resized = set.size.and_then(|_| self.0.files.get(ino));
+        let resizing = match &resized {
+            Some(file) => Some(file.resizing.write().await),
+            None => None,
+        };
         match (set.size, handle) {
             (Some(size), Some(handle)) => {
                 self.write_as(caller, handle);
-                let cut = self.edit(handle, Edit::Truncate(size), set.drop_set_id);
+                let cut = async {
+                    let _resizing = resizing;
+                    self.edit(handle, Edit::Truncate(size), set.drop_set_id).await
+                };
                 self.saving_commits(&*self.0.handles.get(handle)?, &Edit::Truncate(size), cut).await?
             }
             (Some(size), None) => {
@@ -168,10 +176,12 @@ impl FileSystem {
                     self.open(caller, ino, Access { write: true, ..Access::default() }).await?.handle;
                 self.0.handles.get(handle)?.is_not_the_kernels();
                 let edited = self.edit(handle, Edit::Truncate(size), set.drop_set_id).await;
+                drop(resizing);
                 edited.and(self.release(handle).await)?;
             }
-            (None, _) => {}
+            (None, _) => drop(resizing),
         }
+        drop(resized);
 
         let mut changes = Vec::new();
         if set.uid.is_some() || set.gid.is_some() {

@@ -279,10 +279,8 @@ impl FileSystem {
     /// Saves the file before a lock is given up.
     /// If the lock was taken `through` a handle that has no part in them, that does not make them whole.
     pub(crate) async fn save_for_others(&self, file: &OpenFile, through: Option<&Handle>) -> Result<()> {
-        // The lock's next holder may be on another node.
-        if self.has_neighbours() {
-            self.collect_mapped_pages(file).await;
-        }
+        // The lock's next holder may be on another node, and the unlock may finish the file for other sites.
+        self.collect_mapped_pages(file).await;
         let (turn, state) = (self.turn_to_save(file).await, file.state.lock().await);
         let is_bystander = state.database.is_none() && through.is_some_and(|it| !it.has_part_in(&state));
         let is_nothing_to_save = is_bystander && state.unsaved.is_none();

@@ -100,6 +100,9 @@ impl FileSystem {
         syncs: bool,
     ) -> Result<()> {
         let handle = self.0.handles.get(id)?;
+        if handle.file.resizing.try_read().is_err() {
+            handle.file.wait_harmlessly(async { drop(handle.file.resizing.read().await) }).await;
+        }
         // The end of a write makes the kernel discard a refresh. One through the cache holds a page that it needs.
         if handle.bypasses_cache {
             // A save keeps the state for as long as it waits for the site.

@@ -37,6 +37,9 @@ pub(crate) struct OpenFile {
     /// Held for the whole of an edit, a save or a release, and taken before `state`. Readers do not
     /// take it, so they go on while a large file is cut into chunks.
     pub turn: Mutex<()>,
+    /// Held by a truncation or an `fallocate` until it is staged. The kernel keeps writes behind such a call only
+    /// until it is interrupted, so they wait for this.
+    pub resizing: RwLock<()>,
     pub state: Mutex<State>,
     /// Who may hold locks on the file, and through which handle they last asked.
     pub lock_owners: parking_lot::Mutex<HashMap<(Family, u64), HandleId>>,
@@ -227,6 +230,7 @@ impl OpenFile {
         Self {
             ino,
             turn: Mutex::new(()),
+            resizing: RwLock::new(()),
             state: state.into(),
             reaches: parking_lot::Mutex::default(),
             lock_owners: Default::default(),

@@ -318,6 +318,7 @@ impl FileSystem {
         keep_size: bool,
     ) -> Result<()> {
         let file = &self.0.handles.get(id)?.file;
+        let _resizing = file.resizing.write().await;
         let size = self.metadata(file.ino).await?.size;
         if range.end > MAX_FILE_BYTES {
             return Err(Errno::FBIG);
