@@ -883,3 +883,4 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 |---|---|---|
 | The checker's `WholeVersions`, for the copy that a busy backup leaves | The excuse for an empty copy is gone, so the check is again that of a7fbd9a3. Its test now demands the accusation in all three cases. [The product is mended](bugs/restored-site-leaves-empty-copy-of-finished-save.md) | Only stricter |
 | `removal-after-full-disk-drops-history`, `removing-a-silent-node-drops-history` | Each had to cut a node off in the 0.8 s between `recover` and its getting its vote back. With a `sleep 5` there the first always failed, since two voters with one cut off have no majority. That node's log is now made immutable just before `recover`, so it cannot become a voter. With the same `sleep` it holds. The cut and all verdicts are unchanged | Awaited |
+| `unfit-machine-is-served` | Where the node had a mount namespace of its own, the story's save went to the bare mount point, which now refuses it. It saves through the node's own view, and so reaches the tree in every case | Awaited |

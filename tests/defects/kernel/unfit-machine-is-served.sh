@@ -26,7 +26,8 @@ serves() {
         ! grep -qF " $M " /proc/mounts || shows "a node that did not start has left its mount"
         return 1
     fi
-    must save "$M/note" "$*"
+    # The node may have mounts of its own.
+    must save "/proc/$NODE_PID/root$M/note" "$*"
     kill "$NODE_PID"
     wait "$NODE_PID" || untried "the node did not stop cleanly"
 }

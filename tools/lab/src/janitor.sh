@@ -40,5 +40,7 @@ while read -r point; do
     fi
 done <<<"$mounts"
 
+# A node makes its mount point immutable.
+chattr -i "$dir"/mnt/* 2>/dev/null
 rm -f "$dir/control"
 [ -n "$HAWSER_LAB_KEEP_DATA" ] || rm -rf --one-file-system "$dir/nodes" "$dir/mnt"

@@ -33,8 +33,9 @@ impl EarlyMount {
         let dead_files = Mutex::new(Some(dead_files()));
         let editors = Mutex::new(editors_file::Opened::new(mountpoint, &source).ok());
         let mount = || {
-            let covered = Covered::open(mountpoint)?.into();
+            let covered = Arc::new(Covered::open(mountpoint)?);
             let connection = Connection::mount(mountpoint, &source, uid, gid)?;
+            covered.close();
             let read_ahead = read_ahead_setting(mountpoint).ok();
             Ok(Self { connection, covered, dead_files, editors, read_ahead })
         };

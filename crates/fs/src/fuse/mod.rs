@@ -217,6 +217,9 @@ pub async fn mount(site: Site, options: MountOptions) -> Result<Mount, MountErro
         let session = session.map_err(failed)?;
         found.splice(..0, handshake::shortcomings(*agreed.wait(), why_plain));
         risks::judge(found, &accepted_risks)?;
+        if early.is_none() {
+            covered.close();
+        }
         cache.notifier.get_or_init(|| session.notifier());
         drop(crew.set(Crew::new(session.as_fd(), threads).map_err(failed)?.recalled_when_idle()));
         let (to_sentry, to_watchdog) = UnixStream::pair().map_err(failed)?;

@@ -146,6 +146,7 @@ impl Drop for Machine {
             let _ = (child.kill(), child.wait());
         }
         run(Command::new("umount").arg("--lazy").arg(&self.mount));
+        run(Command::new("chattr").arg("-i").arg(&self.mount));
         if std::thread::panicking() {
             eprintln!("---- the log of {} ----\n{}", self.address, self.log());
         }
