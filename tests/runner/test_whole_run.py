@@ -1,6 +1,7 @@
 """Plants a failure of each kind in a made-up `make test`, and sees that scripts/whole-run ends with its name."""
 
 import os
+import signal
 import subprocess
 import tempfile
 import unittest
@@ -42,6 +43,8 @@ class WholeRun(unittest.TestCase):
         self.assertEqual(self.play(self.runner("python3 -c 1/0")), (1, ["test step::scripts::run_tests ... FAILED"]))
 
     def test_a_run_that_takes_too_long_is_ended_and_says_in_what(self):
+        # As in a shell's background job.
+        self.addCleanup(signal.signal, signal.SIGINT, signal.signal(signal.SIGINT, signal.SIG_IGN))
         status, block = self.play("all:\n\tsleep 1000\n", HAWSER_TEST_LIMIT="3")
         self.assertEqual((status, block), (1, ["test step::sleep_1000 ... FAILED", "test run::not_done_in_3_seconds ... FAILED"]))
 
