@@ -48,6 +48,10 @@ class WholeRun(unittest.TestCase):
         status, block = self.play("all:\n\tsleep 1000\n", HAWSER_TEST_LIMIT="3")
         self.assertEqual((status, block), (1, ["test step::sleep_1000 ... FAILED", "test run::not_done_in_3_seconds ... FAILED"]))
 
+    def test_the_errors_of_another_make_name_no_step(self):
+        makefile = "all:\n\t@printf 'make: *** [%s: x] Error 1\\n' debian/rules:2 Makefile:99\n\tfalse\n"
+        self.assertEqual(self.play(makefile), (1, ["test step::false ... FAILED"]))
+
     def test_a_dead_lab_loses_all_but_its_logs(self):
         for name in ("nodes", "logs"):
             (self.folder / "hawser-lab-dead" / name).mkdir(parents=True)
