@@ -52,6 +52,9 @@ class WholeRun(unittest.TestCase):
         makefile = "all:\n\t@printf 'make: *** [%s: x] Error 1\\n' debian/rules:2 Makefile:99\n\tfalse\n"
         self.assertEqual(self.play(makefile), (1, ["test step::false ... FAILED"]))
 
+    def test_a_process_that_a_step_leaves_behind_does_not_hold_up_the_run(self):
+        self.assertEqual(self.play("all:\n\t@while [ -e $(CURDIR)/Makefile ]; do sleep 1; done &\n\t@echo fine\n"), (0, ["fine"]))
+
     def test_a_dead_lab_loses_all_but_its_logs(self):
         for name in ("nodes", "logs"):
             (self.folder / "hawser-lab-dead" / name).mkdir(parents=True)
