@@ -25,7 +25,7 @@ class WholeRun(unittest.TestCase):
         self.assertEqual(self.play("all:\n\t@echo fine\n"), (0, ["fine"]))
 
     def test_each_failed_step_of_a_parallel_make_is_named(self):
-        makefile = "all:\n\t$(MAKE) --jobs --output-sync lint tools\nlint:\n\tfalse clippy\ntools:\n\tpython3 -c 1/0\n"
+        makefile = "all:\n\t$(MAKE) --keep-going --jobs --output-sync lint tools\nlint:\n\tfalse clippy\ntools:\n\tpython3 -c 1/0\n"
         status, block = self.play(makefile)
         self.assertEqual((status, sorted(block)), (1, ["test step::false_clippy ... FAILED", "test step::python3_c_1::0 ... FAILED"]))
 
