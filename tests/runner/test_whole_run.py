@@ -1,6 +1,7 @@
 """Plants a failure of each kind in a made-up `make test`, and sees that scripts/whole-run ends with its name."""
 
 import os
+import signal
 import subprocess
 import tempfile
 import unittest
@@ -24,7 +25,7 @@ class WholeRun(unittest.TestCase):
         self.assertEqual(self.play("all:\n\t@echo fine\n"), (0, ["fine"]))
 
     def test_each_failed_step_of_a_parallel_make_is_named(self):
-        makefile = "all:\n\t$(MAKE) --jobs --output-sync lint tools\nlint:\n\tfalse clippy\ntools:\n\tpython3 -c 1/0\n"
+        makefile = "all:\n\t$(MAKE) --keep-going --jobs --output-sync lint tools\nlint:\n\tfalse clippy\ntools:\n\tpython3 -c 1/0\n"
         status, block = self.play(makefile)
         self.assertEqual((status, sorted(block)), (1, ["test step::false_clippy ... FAILED", "test step::python3_c_1::0 ... FAILED"]))
 
@@ -42,8 +43,17 @@ class WholeRun(unittest.TestCase):
         self.assertEqual(self.play(self.runner("python3 -c 1/0")), (1, ["test step::scripts::run_tests ... FAILED"]))
 
     def test_a_run_that_takes_too_long_is_ended_and_says_in_what(self):
+        # As in a shell's background job.
+        self.addCleanup(signal.signal, signal.SIGINT, signal.signal(signal.SIGINT, signal.SIG_IGN))
         status, block = self.play("all:\n\tsleep 1000\n", HAWSER_TEST_LIMIT="3")
         self.assertEqual((status, block), (1, ["test step::sleep_1000 ... FAILED", "test run::not_done_in_3_seconds ... FAILED"]))
+
+    def test_the_errors_of_another_make_name_no_step(self):
+        makefile = "all:\n\t@printf 'make: *** [%s: x] Error 1\\n' debian/rules:2 Makefile:99\n\tfalse\n"
+        self.assertEqual(self.play(makefile), (1, ["test step::false ... FAILED"]))
+
+    def test_a_process_that_a_step_leaves_behind_does_not_hold_up_the_run(self):
+        self.assertEqual(self.play("all:\n\t@while [ -e $(CURDIR)/Makefile ]; do sleep 1; done &\n\t@echo fine\n"), (0, ["fine"]))
 
     def test_a_dead_lab_loses_all_but_its_logs(self):
         for name in ("nodes", "logs"):
