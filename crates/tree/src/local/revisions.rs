@@ -8,6 +8,8 @@
 //! - an *archive* beside the file or one of its folders, and named after that: `survey.gz`, `voyage.tar.xz`;
 //! - or a *revision*: the newcomer of the same name anywhere, and the one with the most similar name in the same folder.
 
+use std::collections::BTreeMap;
+
 use hawser_model::{Action, Body, EntryRef, Lamport, Name, ObjectId, Op, Place, Seen, codec};
 use hawser_rules::{Branch, ends_like_a_backup, split_extension};
 use serde::{Deserialize, Serialize};
@@ -55,7 +57,7 @@ struct Newcomer {
 }
 
 /// The newcomers among which a file's revision is sought.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum List {
     SameName(u64),
     SameFolderAndExtension(u64),
@@ -89,6 +91,16 @@ fn is_document(name: &Name) -> bool {
         && !name.as_bytes().ends_with(b".lock")
 }
 
+fn is_recent(seconds: i64, now_s: i64) -> bool {
+    seconds >= now_s.saturating_sub(WITHIN_S)
+}
+
+/// Drops those that a page has no room for, and those that came too long ago.
+fn trim(newcomers: &mut Vec<Newcomer>, page: usize, now_s: i64) {
+    newcomers.truncate(PAGE_LENGTHS[page]);
+    newcomers.retain(|it| is_recent(it.came_s, now_s));
+}
+
 /// How many bytes two names share at their starts and their ends.
 fn likeness(a: &Name, b: &Name) -> usize {
     let (a, b) = (a.as_bytes(), b.as_bytes());
@@ -99,7 +111,10 @@ fn likeness(a: &Name, b: &Name) -> usize {
 
 impl Tree<'_> {
     /// Lists the files that an entry of this site's brings to their names.
+    ///
+    /// An import's entry has hundreds, so each list is read and written once, and the lists side by side.
     pub(super) fn note_newcomers(&mut self, entry: EntryRef, ops: &[Op]) {
+        let (mut arrivals, now_s) = (BTreeMap::<List, Vec<Newcomer>>::new(), self.now.parts().0);
         for op in ops {
             let (Action::Create { place, body: Body::File(_), .. }
             | Action::Move { to: place, pin: false, .. }) = &op.action
@@ -107,18 +122,14 @@ impl Tree<'_> {
                 continue;
             };
             let (id, name) = (op.seen.object, place.name.clone());
-            let newcomer =
-                Newcomer { id, name, came_at: entry.lamport, came_s: self.now.parts().0, waiting: 0 };
+            let newcomer = Newcomer { id, name, came_at: entry.lamport, came_s: now_s, waiting: 0 };
             for list in List::both(place).into_iter().filter(|_| is_document(&place.name)) {
-                let mut latest = self.page(list, 0);
-                if latest.len() == PAGE_LENGTHS[0] && matches!(list, List::SameFolderAndExtension(_)) {
-                    latest.extend(self.page(list, 1));
-                    self.put_page(list, 1, std::mem::take(&mut latest));
-                }
-                latest.insert(0, newcomer.clone());
-                self.put_page(list, 0, latest);
+                arrivals.entry(list).or_default().push(newcomer.clone());
             }
         }
+        let arrivals = Vec::from_iter(arrivals);
+        let rows = self.view().map(&arrivals, |view, (list, new)| view.rows_with(*list, new, now_s));
+        rows.into_iter().flatten().for_each(|(key, row)| self.txn.put_bytes(Table::Locked, key, row));
     }
 
     /// The versions that replace the files which `ops` delete.
@@ -146,7 +157,8 @@ impl Tree<'_> {
 
     /// The best revision in `list` for the file `id`, which was last saved at `saved_at`.
     fn take_revision(&mut self, list: List, id: ObjectId, place: &Place, saved_at: Lamport) -> Option<Seen> {
-        let (view, mut pages) = (self.view(), [0, 1].map(|page| self.page(list, page)));
+        let view = self.view();
+        let mut pages = [0, 1].map(|page| view.page(list, page));
         let all = pages
             .iter()
             .enumerate()
@@ -174,27 +186,38 @@ impl Tree<'_> {
         let (page, at, seen) = candidates.into_iter().take(PAGE_LENGTHS[0]).find_map(as_it_is)?;
         let waiting = Some(&mut pages[page][at].waiting).filter(|waiting| **waiting < MAX_WAITING)?;
         *waiting += 1;
-        self.put_page(list, page, std::mem::take(&mut pages[page]));
+        trim(&mut pages[page], page, self.now.parts().0);
+        self.txn.put(Table::Locked, list.key(page), &pages[page]);
         Some(seen)
     }
 
     fn is_recent(&self, seconds: i64) -> bool {
-        seconds >= self.now.parts().0.saturating_sub(WITHIN_S)
-    }
-
-    /// The latest first.
-    fn page(&self, list: List, page: usize) -> Vec<Newcomer> {
-        load(self.rows(), Table::Locked, list.key(page)).unwrap_or_default()
-    }
-
-    fn put_page(&mut self, list: List, page: usize, mut newcomers: Vec<Newcomer>) {
-        newcomers.truncate(PAGE_LENGTHS[page]);
-        newcomers.retain(|it| self.is_recent(it.came_s));
-        self.txn.put(Table::Locked, list.key(page), &newcomers);
+        is_recent(seconds, self.now.parts().0)
     }
 }
 
 impl View<'_> {
+    /// The latest first.
+    fn page(&self, list: List, page: usize) -> Vec<Newcomer> {
+        load(self.rows, Table::Locked, list.key(page)).unwrap_or_default()
+    }
+
+    /// The rows of `list` that change when `arrivals` join it, one after the other.
+    fn rows_with(&self, list: List, arrivals: &[Newcomer], now_s: i64) -> Vec<(Key, Vec<u8>)> {
+        let (mut latest, mut earlier) = (self.page(list, 0), None);
+        for newcomer in arrivals {
+            if latest.len() == PAGE_LENGTHS[0] && matches!(list, List::SameFolderAndExtension(_)) {
+                let earlier = earlier.get_or_insert_with(|| self.page(list, 1));
+                earlier.splice(..0, latest.drain(..));
+                trim(earlier, 1, now_s);
+            }
+            latest.insert(0, newcomer.clone());
+            trim(&mut latest, 0, now_s);
+        }
+        let pages = [latest].into_iter().chain(earlier).enumerate();
+        pages.map(|(page, newcomers)| (list.key(page), codec::encode(&newcomers))).collect()
+    }
+
     /// The logged archives that are named after what is at `place`, or after a folder above that.
     fn archives_of(&self, place: &Place) -> Vec<(Seen, Branch)> {
         let above = |place: &Place| {

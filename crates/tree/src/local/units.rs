@@ -74,20 +74,19 @@ impl Tree<'_> {
         let mut units =
             Units { folders: std::mem::take(&mut self.touched.units_of_folders), ..Units::default() };
         let view = self.view();
-        places.iter().for_each(|place| units.add(&view, place));
+        // A lock file tells of the present, and is no part of anybody's work.
+        let places = Vec::from_iter(places.iter().filter(|place| !is_lock_name(&place.name)));
+        let families = view.map(&places, |view, place| view.family_at(place));
+        places.into_iter().zip(families).for_each(|(place, family)| units.add(&view, place, family));
         self.touched.units_of_folders = std::mem::take(&mut units.folders);
         units
     }
 }
 
 impl Units {
-    fn add(&mut self, view: &View, place: &Place) {
-        // It tells of the present, and is no part of anybody's work.
-        if is_lock_name(&place.name) {
-            return;
-        }
+    fn add(&mut self, view: &View, place: &Place, family: Option<Vec<Place>>) {
         self.all.extend(self.folders.of(view, place.parent));
-        if let Some(members) = view.family_at(place)
+        if let Some(members) = family
             && self.all.insert(Unit(codec::short_hash(&(place.parent, view.key(&members[0].name)))))
         {
             self.relatives.extend(members);

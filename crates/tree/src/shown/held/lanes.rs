@@ -164,8 +164,9 @@ impl Tree<'_> {
                 lanes.remove(&lane);
             }
         }
-        for lane in lanes {
-            let mut entries = self.view().witnessed(&lane);
+        let lanes = Vec::from_iter(lanes);
+        let witnessed = self.view().map(&lanes, |view, lane| view.witnessed(lane));
+        for (lane, mut entries) in lanes.into_iter().zip(witnessed) {
             entries.retain(|it| it.origin != own.origin);
             // The site's next life is another origin.
             if !entries.is_empty() || changed.contains(&lane) || matches!(lane, Lane::Unit(_)) {
