@@ -13,6 +13,7 @@ mod fresh_reads;
 mod intake;
 mod link;
 mod local;
+mod long_log;
 mod measure;
 mod month;
 mod mount;
@@ -102,6 +103,8 @@ enum Benchmark {
     Sizes(size::Stocks),
     /// One machine's part of a benchmark, on the mount of a node that is running already. See `scripts/bench-machines`.
     Client(client::Arguments),
+    /// One step of a long log on separate machines. See `tools/bench/machines/long-log`.
+    LongLog(long_log::Arguments),
     #[command(flatten)]
     Link(link::Benchmark),
 }
@@ -156,6 +159,7 @@ fn main() -> anyhow::Result<()> {
         Benchmark::Sizes(stocks) => size::compare(&run, &stocks),
         Benchmark::Size(arguments) => size::run(&run, &arguments),
         Benchmark::Client(arguments) => client::run(run.seed, arguments),
+        Benchmark::LongLog(arguments) => long_log::run(&run, &arguments),
         Benchmark::Link(benchmark) => benchmark.run(&run),
     }
 }

@@ -1,7 +1,7 @@
 //! How fast logs are traded and replayed when neither the link nor content is in the way.
 
 mod fleet;
-mod replica;
+pub mod replica;
 mod trade;
 mod work;
 

@@ -21,7 +21,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-pub use self::tar::{Tar, import};
+pub use self::tar::{Stamp, Tar, import};
 pub use archive::Archive;
 pub use bytes::Writer;
 pub use program::{Program, write_durably};
