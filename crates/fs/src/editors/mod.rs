@@ -215,6 +215,12 @@ impl Editors {
         self.saving_unread.insert((editor.process, name.in_directory), ());
     }
 
+    /// For a save that has left `present` unchanged: whether the process had proof of that already. If not, the save counts for nothing.
+    pub fn saves_knowingly(&mut self, editor: Editor, name: Address, present: Seen) -> bool {
+        self.saving_unread.remove(&(editor.process, name.in_directory));
+        self.basis(Some(editor), name) == Some(present.into())
+    }
+
     /// Notes what the process has had to do with `seen`.
     pub fn saw(&mut self, editor: Option<Editor>, name: Address, seen: Seen, tie: Tie) {
         let Some(editor) = editor else { return };

@@ -3,12 +3,14 @@
 //! Only all of it is proof of having seen that version. Over half may be a load that skips what it does not need, and is a guess.
 //! Less is a glance, after which the process still works from what it had. It may write over the very bytes that it has read, though.
 //! Glances through several handles that add up to all of it are a guess too, since a backup that is made in parts would go unnoticed.
+//!
+//! **Only the version's own bytes count.** To open it, to read what is staged over it, or to save it unchanged proves nothing.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hawser_model::Seen;
-use hawser_tree::Basis;
+use hawser_tree::{Basis, Item};
 use serde::de::DeserializeOwned;
 
 use crate::FileSystem;
@@ -119,9 +121,44 @@ impl Parts {
     }
 }
 
+impl State {
+    /// The parts of `range` that still have the bytes of the saved version.
+    fn unchanged_within(&self, range: Range<u64>) -> Vec<Range<u64>> {
+        let Some(unsaved) = &self.unsaved else { return vec![range] };
+        let pieces = unsaved.stage.pieces(self.base().size, range).into_iter();
+        pieces.filter_map(|piece| if let Piece::Base(range) = piece { Some(range) } else { None }).collect()
+    }
+}
+
+impl Handle {
+    /// Whether its saves lack proof, whatever their basis. An NFS server reads for caches too, but SQLite reads what it changes.
+    pub fn saves_blindly(&self) -> bool {
+        self.is_blind.load(Relaxed)
+            || self.process.is_some_and(Process::is_nfs_server) && !self.locks_database.load(Relaxed)
+    }
+}
+
 impl FileSystem {
+    /// Whether the staged writes, which have made `saved`, leave another site's work as it was, and some of it unwritten.
+    /// The site then has nothing to keep, so the writers' next save must be judged as this one was.
+    pub(crate) fn teaches_nothing(&self, state: &State, saved: &Item) -> bool {
+        saved.body == state.item.body
+            && !state.unchanged_within(0..state.size()).is_empty()
+            && self.0.site.view().tree().may_hold_foreign_work(&state.item)
+    }
+
     /// Call it before `handle` is given the bytes of `range`.
     pub(crate) async fn note_read(&self, handle: &Handle, range: Range<u64>, is_for_cache: bool) {
+        if handle.perusal.lock().is_none() {
+            return;
+        }
+        let of_version = handle.file.state.lock().await.unchanged_within(range);
+        for range in of_version {
+            self.note_read_of_version(handle, range, is_for_cache).await;
+        }
+    }
+
+    async fn note_read_of_version(&self, handle: &Handle, range: Range<u64>, is_for_cache: bool) {
         let is_within = |it: &&Perusal| range.start < it.size.min(range.end);
         let so_far = handle.perusal.lock().as_ref().filter(is_within).map(|it| (it.read_bytes, it.is_mapped));
         let (Some((read_bytes, was_mapped)), Some(editor), Some(name)) =

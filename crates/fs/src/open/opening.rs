@@ -131,7 +131,7 @@ impl FileSystem {
             let lacks_proof =
                 || basis != Some(state.item.seen.into()) && view.may_hold_foreign_work(&state.item);
             way.read_before = basis.map(|basis| basis.seen);
-            way.unread = reads && state.size() > 0 && (is_stale || lacks_proof());
+            way.unread = reads && state.base().size > 0 && (is_stale || lacks_proof());
             (way.name, way.is_blind) = (Some(name), basis.is_none() && (!reads || way.unread));
             if reads && !way.unread {
                 editor.into_iter().for_each(|it| editors.read(it, name, state.item.seen.into()));
@@ -221,7 +221,7 @@ impl FileSystem {
             read_before,
             is_blind: is_blind.into(),
             document,
-            perusal: unread.then(|| Perusal::new(state.size(), is_foreign())).into(),
+            perusal: unread.then(|| Perusal::new(state.base().size, is_foreign())).into(),
             bypasses_cache: self.bypasses_cache(access),
             run: Mutex::default(),
             has_written: false.into(),

@@ -339,7 +339,7 @@ impl FileSystem {
             false => Overwrites::Nothing,
         };
         let writers = || unsaved.writers.keys().filter_map(|writer| self.0.handles.get(*writer).ok());
-        let blind = writers().find(|handle| handle.is_blind.load(Ordering::Relaxed));
+        let blind = writers().find(|handle| handle.saves_blindly());
         let outlives_removal = file.outlives_removal(&self.0.site, state);
         let save = Save {
             ino,
@@ -407,9 +407,14 @@ impl FileSystem {
     fn finish_save(&self, file: &OpenFile, state: &mut State, item: Item, occasion: Occasion) {
         let (site, seen, number) = (&self.0.site, item.seen, state.item.ino);
         let (was_empty, body) = (state.base().size == 0, item.body.clone());
-        let Unsaved { writers, by_real_name, uid, .. } =
+        let unchanged = self.teaches_nothing(state, &item).then_some(state.item.seen);
+        let Unsaved { writers, by_real_name, uid, basis, .. } =
             state.saved_as(site, item).expect("only the holder of the turn takes it");
         state.saver = Some(uid);
+        for writer in writers.keys().filter(|_| unchanged.is_some()).flat_map(|id| self.0.handles.get(*id)) {
+            let mut own = writer.basis.lock();
+            *own = own.or(basis);
+        }
         for editor in writers.values().flatten() {
             self.0.editors.lock().rereadings.note_saved(editor.process(), state.base());
         }
@@ -433,7 +438,10 @@ impl FileSystem {
         };
         if let Some(at) = at {
             let name = Address::new(&rows, &at);
-            let editors = Vec::from_iter(writers.into_values().flatten());
+            let mut editors = Vec::from_iter(writers.into_values().flatten());
+            editors.retain(|it| {
+                unchanged.is_none_or(|was| self.0.editors.lock().saves_knowingly(*it, name, was))
+            });
             editors.iter().for_each(|editor| self.0.editors.lock().saw(Some(*editor), name, seen, Tie::Used));
             state.held_save = (!occasion.finishes).then_some(HeldSave { editors, name, seen, body });
         }
