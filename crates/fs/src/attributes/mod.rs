@@ -366,7 +366,9 @@ impl FileSystem {
             return self.set_acl(caller, ino, name, value, false).await;
         }
         self.refuse_samba_without_module(caller)?;
-        if self.stage_stream(caller, ino, (&name, value.as_deref()), must_exist).await? {
+        if self.stage_flags(caller, ino, &name, value.as_deref())
+            || self.stage_stream(caller, ino, (&name, value.as_deref()), must_exist).await?
+        {
             return Ok(());
         }
         let Some(must_exist) = must_exist else {

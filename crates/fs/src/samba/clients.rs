@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use hawser_tree::{At, Ino};
 use parking_lot::{Mutex, RwLock};
 
+use super::flags::StagedFlags;
 use super::opens::{ClientOpen, OpenCounts};
 use crate::callers::process::Process;
 use crate::locks::lost::Program;
@@ -86,6 +87,7 @@ pub(crate) struct Clients {
     /// When [`MODULE_IS_MISSING`] was last logged, unless the module has greeted since.
     complained_at: Mutex<Option<Instant>>,
     pub(super) open_counts: OpenCounts,
+    pub(super) flags: StagedFlags,
 }
 
 impl Clients {

@@ -48,6 +48,7 @@ impl FileSystem {
         let doubt = self.refuse_if_in_doubt(&handle, samba).await;
         self.close_by(Some(thread), id, owner).await.and(doubt)?;
         self.note_finished(samba).await;
+        self.finish_flags(&samba.open, handle.file.ino).await?;
         self.finish_streams(&samba.open).await
     }
 
@@ -61,6 +62,7 @@ impl FileSystem {
         if handle.file.state.lock().await.progress.unfinished().next().is_none() {
             self.note_finished(samba).await;
         }
+        self.finish_flags(&samba.open, handle.file.ino).await?;
         self.finish_streams(&samba.open).await
     }
 

@@ -6,6 +6,7 @@ mod appends;
 pub(crate) mod clients;
 mod departures;
 mod documents;
+mod flags;
 pub(crate) mod news;
 mod old_paths;
 pub(crate) mod opens;

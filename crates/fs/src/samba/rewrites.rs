@@ -124,10 +124,14 @@ fn name_of_half(name: &[u8]) -> Vec<u8> {
 impl FileSystem {
     /// A file's attributes, with the changes that are staged on this node.
     pub(crate) async fn attrs_with_staged(&self, file: Ino) -> Result<Attrs> {
-        let Some(streams) = self.0.streams.get(file) else { return Ok(self.as_saved(file).await?.attrs) };
-        let streams = streams.lock().await;
+        let (flags, streams) = (self.0.samba_clients.flags.of(file), self.0.streams.get(file));
+        let streams = match &streams {
+            Some(streams) => Some(streams.lock().await),
+            None => None,
+        };
         let mut attrs = self.as_saved(file).await?.attrs;
-        streams.rewrites.iter().for_each(|(name, it)| _ = attrs.apply(&set(name, it.now.clone())));
+        let rewrites = streams.iter().flat_map(|it| &it.rewrites).map(|(name, it)| set(name, it.now.clone()));
+        rewrites.chain(flags).for_each(|change| _ = attrs.apply(&change));
         Ok(attrs)
     }
 
@@ -144,21 +148,16 @@ impl FileSystem {
     }
 
     /// Samba has opened a stream of `file`, which `open` may delete, and perhaps `writes`. It must [leave](Self::leave_streams) again.
-    pub(super) async fn note_stream_as_opened(
-        &self,
-        open: &Arc<ClientOpen>,
-        file: Ino,
-        writes: bool,
-    ) -> Result<()> {
+    pub(super) async fn note_stream_as_opened(&self, open: &Arc<ClientOpen>, file: Ino, writes: bool) {
         if writes {
             self.join_streams(open, file).await;
         }
         let mut streams = self.streams_of(open, file).lock().await;
-        let saved = self.as_saved(file).await?.attrs;
+        // A file of the past is not in the tree, and takes no change.
+        let saved = self.as_saved(file).await.map(|it| it.attrs).unwrap_or_default();
         let is_it = |name: &[u8]| stream_in(name).is_some_and(|stream| open.wish.is_for_stream(stream));
         let value = saved.xattrs.iter().find(|(name, _)| is_it(name)).map(|(_, value)| value.clone());
         streams.sights.push(Sight { open: open.clone(), value: value.unwrap_or_default() });
-        Ok(())
     }
 
     /// Call it first in [`Self::set_xattr`]. Returns whether it has made the change.

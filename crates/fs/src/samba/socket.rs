@@ -229,6 +229,7 @@ impl Connection {
         self.client.end_opening(open);
         self.fs.end_open(open, Word::Dropped).await;
         self.fs.leave_streams(open).await;
+        self.fs.0.samba_clients.flags.discard(open);
         open.give_up_claim();
     }
 
