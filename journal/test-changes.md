@@ -885,3 +885,8 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 |---|---|---|
 | `samba-client-that-returns-finds-its-writes`, the file `appended` | The write must now be refused, and must leave the old version as it was. After a read, the same write must work. The demands on the result, and on needless copies, are as before | None yet |
 | `samba-save-after-lost-connection-gets-the-halfs-bytes`, the file `longer` | Likewise, and the new length must not reach the old version | None yet |
+## An emptying that takes an overwrite over
+
+| Test | Change | Verdict |
+|---|---|---|
+| `file_state/tests/model.rs` | A handle that empties a file which is empty only by the other's unfinished overwrite now counts as having cut bytes. So its first append no longer makes the file a log that is whole by itself. Half a version is judged in more cases, and "a whole version is held back" in as many fewer | None yet |
