@@ -32,7 +32,6 @@ Windows appends by writing at the size that it knows. So a log's next line and a
 | Renaming | `rename_internals_fsp` passes on the target's `stat`, but not whether it may replace | With no target seen, the rename replaces nothing |
 
 The first plan was to have the node ignore removals while a handle closes. It would have done nothing, since the node hears of the close too late.
-The rules in the module need no new message, so the protocol is still 2 and either side can be upgraded first.
 
 A failed `stat` leaves the result of an earlier one in place, and Samba looks at a rename's target twice. So the module clears it, or a lock file that had just gone would count as seen.
 
@@ -51,5 +50,4 @@ What this node's other clients save is no surprise to a handle, as on one server
 ## What is left
 
 - To overwrite or delete a file takes the streams that it shows at that moment, read or not.
-- DOS attributes and the creation time that a dropped overwrite has set stay on the old version.
 - A dropped scratch file that another client still has open is set aside, and outlives that client's close.

@@ -94,6 +94,8 @@ struct held {
     bool has_failed;
     // Samba is closing it unasked, and what it has written may have been set aside.
     bool is_dropped;
+    // It was opened with FILE_WRITE_THROUGH, which `streams_xattr` ignores.
+    bool writes_through;
 };
 
 // For whom this process has last spoken. It may have several users, and becomes root for any of them.
@@ -385,7 +387,7 @@ static NTSTATUS hawser_create(vfs_handle_struct *vfs, struct smb_request *reques
     files_struct *fsp = *result;
     struct held *held = VFS_ADD_FSP_EXTENSION(vfs, fsp, struct held, forget);
     if (!held) smb_panic("hawser: out of memory");
-    *held = (struct held){.link = link, .handle = it.handle};
+    *held = (struct held){.link = link, .handle = it.handle, .writes_through = options & FILE_WRITE_THROUGH};
     // This brings the close to `hawser_sharemode`. The setting `kernel share modes` would too, but not for streams.
     fsp->fsp_flags.kernel_share_modes_taken = !fsp->fsp_flags.is_directory;
     // Only now is it known which file has the name, and what "as much access as is allowed" has come to.
@@ -536,10 +538,17 @@ static int hawser_set_list(vfs_handle_struct *vfs, files_struct *fsp, SMB_ACL_TY
     return SMB_VFS_NEXT_SYS_ACL_SET_FD(vfs, fsp, type, list);
 }
 
+// A write to a stream comes here with a handle on its file, which Samba keeps for that one handle of the client's.
 static int hawser_set_xattr(vfs_handle_struct *vfs, files_struct *fsp, const char *name, const void *value, size_t size, int flags)
 {
-    say_who_acts(vfs);
-    return SMB_VFS_NEXT_FSETXATTR(vfs, fsp, name, value, size, flags);
+    const struct held *held = fsp->stream_fsp ? VFS_FETCH_FSP_EXTENSION(vfs, fsp->stream_fsp) : NULL;
+    if (held) tell(held->link, ACTS, held->handle);
+    else say_who_acts(vfs);
+    int result = SMB_VFS_NEXT_FSETXATTR(vfs, fsp, name, value, size, flags);
+    if (result != 0 || !held || !held->writes_through) return result;
+    if (ask(held->link, (struct request){.verb = FLUSHES, .handle = held->handle}, NULL) == YES) return 0;
+    errno = EIO;
+    return -1;
 }
 
 static int hawser_remove_xattr(vfs_handle_struct *vfs, files_struct *fsp, const char *name)

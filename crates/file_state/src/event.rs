@@ -65,7 +65,7 @@ pub enum Event {
     Abandon(HandleId),
     /// That handle reads the file, with whatever others have written.
     Read(HandleId),
-    /// Whether that handle's writes may be meant for another version than the one that it has. While they may, nothing finishes them.
+    /// Whether that handle's writes may be meant for another version than the one that it has. While they may, nothing finishes them, unless others write after them.
     Doubt(HandleId, bool),
     /// The staged writes are to be made durable, though none of their programs has asked.
     Flush,

@@ -71,7 +71,7 @@ pub(crate) struct Writer {
     pub held: Held,
     /// Its last write was a page of a mapping.
     pub is_page: bool,
-    /// Another handle has changed records beside its own.
+    /// Another handle has changed records beside its own, or has written after them.
     pub has_partner: bool,
     /// See [`crate::FileState::may_be_known`].
     pub may_be_known: bool,
@@ -143,9 +143,9 @@ impl Writer {
         self.change >= Change::Grown && self.word != Word::Finished
     }
 
-    /// Whether anybody's word can make its writes whole.
+    /// Whether anybody's word can make its writes whole. A doubt must not cost others what they have written since.
     pub fn can_finish(&self) -> bool {
-        !self.is_doubted || self.change == Change::Nothing
+        !self.is_doubted || self.change == Change::Nothing || self.has_partner
     }
 
     pub fn began_afresh(&self) -> bool {
@@ -153,9 +153,11 @@ impl Writer {
     }
 
     pub fn keeps_records(&self) -> bool {
-        self.change >= Change::Grown
-            && matches!(self.extent, Extent::Records | Extent::FirstRecord(_))
-            && self.can_finish()
+        self.has_only_records() && self.can_finish()
+    }
+
+    pub fn has_only_records(&self) -> bool {
+        self.change >= Change::Grown && matches!(self.extent, Extent::Records | Extent::FirstRecord(_))
     }
 
     /// Whether it has changed some records in the middle, which shows that the file consists of such.

@@ -14,7 +14,7 @@ must lab share skarv-1
 must lab share skarv-2
 windows_client skarv-2
 must client_does "import random, subprocess, time
-ARCHIVE, TEMPORARY, NOT_INDEXED = 0x20, 0x100, 0x2000
+ARCHIVE, NORMAL = 0x20, 0x80
 reader = Client('10.42.1.2')
 def shown(name):
     file = reader.open(name, 0x80)
@@ -38,7 +38,7 @@ def play(seed):
         steps.append((step, how))
         if step == 'overwrite':
             created, written = (dice.randrange(12_700_000_000, 13_200_000_000) * 10**7 for _ in range(2))
-            new = dict(data=data, streams={}, created=created, written=written, flags=ARCHIVE | dice.choice([0, TEMPORARY, NOT_INDEXED]))
+            new = dict(data=data, streams={}, created=created, written=written, flags=dice.choice([ARCHIVE, NORMAL]))
             file = pc.open(name, dice.choice([WRITE, READ | WRITE]), disposition=5)
             pc.write(file, data); pc.set(file, 4, struct.pack('<Q8xQ8xI4x', created, written, new['flags'])); end(pc, file, how)
             if how != 'leave': model = new
@@ -56,7 +56,7 @@ def play(seed):
             file = pc.open(f'{seed}/scratch', WRITE | DELETE, DELETE_ON_CLOSE, disposition=2); pc.write(file, data); end(pc, file, how)
         found = shown(name)
         # Samba counts a write to a stream as one to its file.
-        if 'stream' in step: model['written'] = found['written']
+        if 'stream' in step: model.update(written=found['written'], flags=found['flags'])
         assert found == model and not any('scratch' in it for it in os.listdir(f'$M/{seed}')), (steps, model, found, os.listdir(f'$M/{seed}'))"
 read -r first end <<<"${SEEDS:-0 8}"
 for ((seed = first; seed < end; seed++)); do

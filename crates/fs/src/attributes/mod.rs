@@ -327,7 +327,7 @@ impl FileSystem {
         let unsaved = match self.0.files.get(ino) {
             Some(file) => file.state.lock().await.unsaved.is_some(),
             None => false,
-        };
+        } || self.has_staged_attrs(ino).await;
         // A version that is no longer shown may or may not have been committed; never claim that it was.
         let rows = self.0.site.view();
         let state = match rows.is_committed(ino) {

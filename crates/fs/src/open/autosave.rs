@@ -159,6 +159,10 @@ impl FileSystem {
                 Err(_) => unsaved.push(file.ino),
             }
         }
+        for file in self.may_have_staged_attrs() {
+            let is_staged = tokio::task::unconstrained(self.has_staged_attrs(file));
+            unsaved.extend((tokio::time::timeout_at(limit, is_staged).await != Ok(false)).then_some(file));
+        }
         unsaved
     }
 }

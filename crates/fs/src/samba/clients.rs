@@ -41,13 +41,15 @@ struct Said {
     meant: Option<Option<Ino>>,
     /// Likewise from [`Client::seeks`].
     sought: Option<(Ino, Vec<u8>)>,
+    /// Likewise from [`Client::writes_through`].
+    writer: Option<Arc<ClientOpen>>,
 }
 
 impl Client {
     /// Call it for each request.
     pub(super) fn speaks_for(&self, user: u32) {
         let mut said = self.said.lock();
-        (said.user, said.meant, said.sought) = (user, None, None);
+        (said.user, said.meant, said.sought, said.writer) = (user, None, None, None);
     }
 
     pub(super) fn means(&self, file: Option<Ino>) {
@@ -56,6 +58,15 @@ impl Client {
 
     pub(super) fn seeks(&self, dir: Ino, name: Vec<u8>) {
         self.said.lock().sought = Some((dir, name));
+    }
+
+    pub(super) fn writes_through(&self, open: Option<&Arc<ClientOpen>>) {
+        self.said.lock().writer = open.cloned();
+    }
+
+    /// The handle for which Samba is changing a stream, if it has said.
+    pub(super) fn stream_writer(&self) -> Option<Arc<ClientOpen>> {
+        self.said.lock().writer.clone()
     }
 
     pub(super) fn begin_opening(&self, open: Arc<ClientOpen>) {

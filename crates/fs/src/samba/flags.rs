@@ -26,6 +26,10 @@ impl StagedFlags {
         self.0.lock().get(&file).map(|(_, value)| set(value.clone()))
     }
 
+    pub fn files(&self) -> Vec<Ino> {
+        self.0.lock().keys().copied().collect()
+    }
+
     /// Call it when `open` has gone.
     pub fn discard(&self, open: &Arc<ClientOpen>) {
         self.0.lock().retain(|_, (by, _)| !Arc::ptr_eq(by, open));

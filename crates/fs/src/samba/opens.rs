@@ -100,7 +100,7 @@ impl FileSystem {
         *open.presence.lock() = Some(Presence::new(&self.0.samba_clients.open_counts, file));
         if open.wish.stream_name().is_some() {
             if mode.changes() {
-                self.note_stream_as_opened(open, file, mode.writes()).await;
+                self.note_stream_as_opened(open, file).await;
             }
             // Each write to a new stream is a save. So a file that Samba has made for it must be finished by then.
             let descriptors = open.descriptors.lock().clone();

@@ -38,6 +38,9 @@ enum Depth {
     Emptied,
 }
 
+/// In the note of a stream: it was not rewritten by itself, but went when its file was overwritten.
+const REMOVED_WITH_FILE: Depth = Depth::Overwritten;
+
 impl Depth {
     /// `None` if `edit` changes nothing in a file of `size` bytes.
     fn of(edit: &Edit, size: u64) -> Option<Self> {
@@ -166,7 +169,9 @@ impl FileSystem {
             Bearing::Doubtful => return Err(self.refuse_rest(handle).await),
             Bearing::Resumes(half) => {
                 self.note_save(handle, samba, Some(Depth::Emptied)).await;
-                if let Err(error) = self.write_again(handle, half, drop_set_id).await {
+                let written = self.write_again(handle, half, drop_set_id).await;
+                if let Err(error) = written.and(self.remove_streams_again(&samba.open, handle.file.ino).await)
+                {
                     handle.file.state.lock().await.abandoned.insert(handle.id, error);
                     return Err(error);
                 }
@@ -185,6 +190,9 @@ impl FileSystem {
         // It may be reading its own half, which loses the name once the node that holds it is given up.
         if !keys.is_empty() && self.is_held_by_another_node(handle.file.ino) {
             return;
+        }
+        if !keys.is_empty() {
+            self.forget_removed_streams(&samba.open, handle.file.ino).await;
         }
         self.forget_notes(keys).await;
         // Otherwise it reads a save of its own that may yet be broken off.
@@ -209,6 +217,8 @@ impl FileSystem {
         let Some(size) = samba.attempt.lock().size_before else { return Ok(()) };
         let state = handle.file.state.lock().await;
         if state.size() == size {
+            drop(state);
+            doubt(handle, false).await;
             return Ok(());
         }
         let is_saved = !handle.has_staged(&state);
@@ -364,12 +374,27 @@ impl FileSystem {
         self.set_note(key, Some(note)).await;
     }
 
-    /// Call it when `open` begins to rewrite the stream in the attribute `name`.
-    pub(super) async fn note_stream(&self, open: &ClientOpen, file: Ino, name: &[u8]) {
+    /// Call it when `open` begins to rewrite the stream in the attribute `name`, or removes it by overwriting the file.
+    pub(super) async fn note_stream(&self, open: &ClientOpen, file: Ino, name: &[u8], is_removed: bool) {
         let Some(prefix) = self.prefix_for(open, file, Some(name)) else { return };
-        let note =
-            Note { machine: open.machine, handle: 0, file, at: now(), depth: Depth::Emptied, left: None };
+        let depth = if is_removed { REMOVED_WITH_FILE } else { Depth::Emptied };
+        let note = Note { machine: open.machine, handle: 0, file, at: now(), depth, left: None };
         self.set_note(prefix.number(rand::random()).as_ref().to_vec(), Some(note)).await;
+    }
+
+    /// Whether the client of `open` takes the stream in the attribute `name` to have gone with an overwrite of its own.
+    pub(super) fn has_removed_stream(&self, open: &ClientOpen, file: Ino, name: &[u8]) -> bool {
+        self.notes_of(open, file, Some(name)).iter().any(|(_, note)| note.depth == REMOVED_WITH_FILE)
+    }
+
+    /// The client has read the old version, and so knows that its overwrite has removed nothing.
+    async fn forget_removed_streams(&self, open: &ClientOpen, file: Ino) {
+        let attrs = self.0.site.view().stat(file).map(|it| it.attrs).unwrap_or_default();
+        let notes = attrs.xattrs.keys().flat_map(|name| self.notes_of(open, file, Some(name)));
+        self.forget_notes(
+            notes.filter(|(_, it)| it.depth == REMOVED_WITH_FILE).map(|(key, _)| key).collect(),
+        )
+        .await;
     }
 
     pub(super) async fn forget_stream_notes(&self, open: &ClientOpen, file: Ino, name: &[u8]) {
@@ -397,13 +422,21 @@ impl FileSystem {
         self.prefix_for(&samba.open, handle.file.ino, None)
     }
 
-    /// For the bytes of `file`, or else for the attribute of one `stream`.
+    /// For the bytes of `file`, which go by its name since a broken save may take the file along.
+    /// Or else for the attribute of one `stream`, which stays with the file wherever that is moved.
     fn prefix_for(&self, open: &ClientOpen, file: Ino, stream: Option<&[u8]>) -> Option<Key> {
         let rows = self.0.site.view();
-        let at = rows.tree().locate(file)?;
-        let name = rows.tree().genesis().names.key(at.name.as_bytes());
-        let end = stream.map_or(b"/".to_vec(), |stream| [&b"\0"[..], stream, b"\0"].concat());
-        Some(Key::new().number(at.dir.0).bytes(&name).bytes(&end).number(open.by.uid.into()))
+        let key = match stream {
+            // No directory has the number 0.
+            Some(name) => {
+                Key::new().number(0).version(self.item(&rows, file).ok()?.0.seen.object.0).bytes(name)
+            }
+            None => {
+                let at = rows.tree().locate(file)?;
+                Key::new().number(at.dir.0).bytes(&rows.tree().genesis().names.key(at.name.as_bytes()))
+            }
+        };
+        Some(key.bytes(if stream.is_some() { b"\0" } else { b"/" }).number(open.by.uid.into()))
     }
 
     fn notes_for(&self, handle: &Handle, samba: &Descriptor) -> Vec<(Vec<u8>, Note)> {

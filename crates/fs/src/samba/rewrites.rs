@@ -16,7 +16,6 @@ use parking_lot::Mutex;
 use super::opens::ClientOpen;
 use super::streams::{is_empty, stream_in};
 use crate::error::Cause;
-use crate::locks::lost::Program;
 use crate::{Caller, Errno, FileSystem, Result};
 
 /// One stream's staged change.
@@ -53,9 +52,7 @@ impl Rewrite {
 /// What this node's clients are doing to one file's streams.
 #[derive(Default)]
 pub(super) struct Streams {
-    /// The handles that may change one, oldest first.
-    opens: Vec<Arc<ClientOpen>>,
-    /// Those that are open on a stream, and may write to it or delete it.
+    /// The handles that are open on a stream, and may write to it or delete it.
     sights: Vec<Sight>,
     /// By the names of their attributes.
     rewrites: BTreeMap<Vec<u8>, Rewrite>,
@@ -69,18 +66,27 @@ struct Sight {
 }
 
 impl Streams {
-    /// What the client `caller` takes `stream` to have, if others have saved another value there since it opened it.
-    fn outdated_sight(&self, caller: Caller, stream: &[u8], saved: Option<&Vec<u8>>) -> Option<Vec<u8>> {
+    /// What `writer`, or else any handle of the client `caller`, takes `stream` to have, if others have saved another value there since.
+    fn outdated_sight(
+        &self,
+        caller: Caller,
+        writer: Option<&Arc<ClientOpen>>,
+        stream: &[u8],
+        saved: Option<&Vec<u8>>,
+    ) -> Option<Vec<u8>> {
         let saved = saved.filter(|it| !is_empty(it))?;
-        let is_own = |it: &&Sight| it.open.by.id == caller.thread && it.open.wish.is_for_stream(stream);
+        let is_own = |it: &&Sight| match writer {
+            Some(writer) => Arc::ptr_eq(writer, &it.open),
+            None => it.open.by.id == caller.thread && it.open.wish.is_for_stream(stream),
+        };
         self.sights.iter().filter(is_own).map(|it| &it.value).find(|it| *it != saved).cloned()
     }
 
-    /// The client `by` has saved `new` in the attribute `name`, which had `old`.
-    fn note_saved(&mut self, by: Program, name: &[u8], old: Option<&Vec<u8>>, new: Option<&[u8]>) {
+    /// The handle `by` has saved `new` in the attribute `name`, which had `old`.
+    fn note_saved(&mut self, by: &Arc<ClientOpen>, name: &[u8], old: Option<&Vec<u8>>, new: Option<&[u8]>) {
         let is_on_it = |it: &&mut Sight| stream_in(name).is_some_and(|name| it.open.wish.is_for_stream(name));
         for sight in self.sights.iter_mut().filter(is_on_it) {
-            if sight.open.by.id == by.id || old.is_none_or(|old| is_empty(old) || *old == sight.value) {
+            if Arc::ptr_eq(&sight.open, by) || old.is_none_or(|old| is_empty(old) || *old == sight.value) {
                 sight.value = new.unwrap_or_default().to_vec();
             }
         }
@@ -136,23 +142,13 @@ impl FileSystem {
     }
 
     /// `open` may change a stream of `file`. It must [leave](Self::leave_streams) again.
-    async fn join_streams(&self, open: &Arc<ClientOpen>, file: Ino) {
-        let mut streams = self.streams_of(open, file).lock().await;
-        if !streams.opens.iter().any(|it| Arc::ptr_eq(it, open)) {
-            streams.opens.push(open.clone());
-        }
-    }
-
-    fn streams_of<'o>(&self, open: &'o ClientOpen, file: Ino) -> &'o SharedStreams {
+    fn join_streams<'o>(&self, open: &'o ClientOpen, file: Ino) -> &'o SharedStreams {
         &open.streams.get_or_init(|| (file, self.0.streams.get_or_add(file))).1
     }
 
-    /// Samba has opened a stream of `file`, which `open` may delete, and perhaps `writes`. It must [leave](Self::leave_streams) again.
-    pub(super) async fn note_stream_as_opened(&self, open: &Arc<ClientOpen>, file: Ino, writes: bool) {
-        if writes {
-            self.join_streams(open, file).await;
-        }
-        let mut streams = self.streams_of(open, file).lock().await;
+    /// Samba has opened a stream of `file`, which `open` may write to or delete.
+    pub(super) async fn note_stream_as_opened(&self, open: &Arc<ClientOpen>, file: Ino) {
+        let mut streams = self.join_streams(open, file).lock().await;
         // A file of the past is not in the tree, and takes no change.
         let saved = self.as_saved(file).await.map(|it| it.attrs).unwrap_or_default();
         let is_it = |name: &[u8]| stream_in(name).is_some_and(|stream| open.wish.is_for_stream(stream));
@@ -169,10 +165,11 @@ impl FileSystem {
         must_exist: Option<bool>,
     ) -> Result<bool> {
         let Some(stream) = stream_in(name) else { return Ok(false) };
-        let opening = self.samba_client(caller).and_then(|client| client.opening());
+        let client = self.samba_client(caller);
+        let opening = client.as_ref().and_then(|client| client.opening());
         let opening = opening.filter(|it| it.wish.overwrites || it.wish.stream_name().is_some());
         if let Some(open) = &opening {
-            self.join_streams(open, file).await;
+            self.join_streams(open, file);
         }
         let Some(streams) = self.0.streams.get(file) else { return Ok(false) };
         let mut streams = streams.lock().await;
@@ -184,13 +181,15 @@ impl FileSystem {
         }
 
         // Any other removal is a delete, which is whole by itself.
-        let is_meant = |open: &&Arc<ClientOpen>| match value {
-            Some(_) => open.by.id == caller.thread && open.wish.is_for_stream(stream),
-            None => open.wish.stream_name().is_none() && opening.iter().any(|it| Arc::ptr_eq(it, open)),
+        let is_meant = |open: &Arc<ClientOpen>| match value {
+            Some(_) => open.wish.is_for_stream(stream),
+            None => open.wish.stream_name().is_none(),
         };
-        let writer = streams.opens.iter().rfind(is_meant).cloned();
+        let has_joined =
+            |open: &Arc<ClientOpen>| open.streams.get().is_some_and(|(joined, _)| *joined == file);
+        let writer = opening.or(client.and_then(|it| it.stream_writer())).filter(is_meant).filter(has_joined);
         let begins = value.is_none_or(is_empty);
-        let outdated = streams.outdated_sight(caller, stream, old);
+        let outdated = streams.outdated_sight(caller, writer.as_ref(), stream, old);
         if value.is_none() && writer.is_none() && outdated.is_some() {
             return Ok(true);
         }
@@ -210,7 +209,7 @@ impl FileSystem {
             let changes = copy.into_iter().chain([set(name, value.map(Vec::from))]).collect();
             self.set_attrs(caller.into(), file, changes, None).await?;
             if let Some(writer) = &writer {
-                streams.note_saved(writer.by, name, old, value);
+                streams.note_saved(writer, name, old, value);
             }
             for writer in streams.rewrites.remove(name).into_iter().flat_map(|it| it.writers) {
                 self.forget_stream_notes(&writer, file, name).await;
@@ -228,14 +227,44 @@ impl FileSystem {
         if value.is_some() {
             self.admit_rewrite_of_stream(caller, file, &saved, &rewrite.changes(name, &saved.attrs)).await?;
         }
-        if value.is_some() && begins {
-            self.note_stream(&writer, file, name).await;
+        if begins {
+            self.note_stream(&writer, file, name, value.is_none()).await;
         }
         if !rewrite.is_by(&writer) {
             rewrite.writers.push(writer);
         }
         streams.rewrites.insert(name.to_vec(), rewrite);
         Ok(true)
+    }
+
+    /// `open` goes on with an overwrite of `file` that was broken off. The streams which that had removed go with it again.
+    pub(super) async fn remove_streams_again(&self, open: &Arc<ClientOpen>, file: Ino) -> Result<()> {
+        let mut streams = self.join_streams(open, file).lock().await;
+        let saved = self.as_saved(file).await?.attrs;
+        for (name, was) in saved.xattrs.iter().filter(|(name, _)| self.has_removed_stream(open, file, name)) {
+            let removal =
+                Rewrite { writers: vec![open.clone()], was: was.clone(), now: None, unsaved_since: None };
+            streams.rewrites.entry(name.clone()).or_insert(removal);
+        }
+        Ok(())
+    }
+
+    /// Whether this node shows a change to the streams or flags of `file` that the site lacks.
+    pub(crate) async fn has_staged_attrs(&self, file: Ino) -> bool {
+        let has_flags = self.0.samba_clients.flags.of(file).is_some();
+        let Some(streams) = self.0.streams.get(file) else { return has_flags };
+        has_flags || !streams.lock().await.rewrites.is_empty()
+    }
+
+    /// The files of which that may be so.
+    pub(crate) fn may_have_staged_attrs(&self) -> Vec<Ino> {
+        self.0
+            .streams
+            .all()
+            .into_iter()
+            .map(|(file, _)| file)
+            .chain(self.0.samba_clients.flags.files())
+            .collect()
     }
 
     /// Windows tells no program of a failed close, so a write fails for whatever would keep the `changes` from `saved` now.
@@ -270,7 +299,7 @@ impl FileSystem {
         }
         let finished = Vec::from_iter(streams.rewrites.extract_if(.., |_, it| it.is_by(open)));
         for (name, rewrite) in finished {
-            streams.note_saved(open.by, &name, saved.xattrs.get(&name), rewrite.now.as_deref());
+            streams.note_saved(open, &name, saved.xattrs.get(&name), rewrite.now.as_deref());
             for writer in &rewrite.writers {
                 self.forget_stream_notes(writer, *file, &name).await;
             }
@@ -282,7 +311,6 @@ impl FileSystem {
     pub(super) async fn leave_streams(&self, open: &Arc<ClientOpen>) {
         let Some((file, streams)) = open.streams.get() else { return };
         let (mut streams, is_another) = (streams.lock().await, |it: &Arc<_>| !Arc::ptr_eq(it, open));
-        streams.opens.retain(is_another);
         streams.sights.retain(|it| is_another(&it.open));
         for (name, rewrite) in &mut streams.rewrites {
             if !rewrite.writers.iter().any(is_another) {

@@ -191,7 +191,7 @@ impl Connection {
                     Err(_) => Answer::Unknown,
                 });
             }
-            Request::Acts => {}
+            Request::Acts(handle) => self.client.writes_through(self.opens.get(&handle)),
             Request::Seeks(dir, name) => self.client.seeks(dir, name),
             Request::News => return Ok(self.inbox.take().map_or(Answer::No, Answer::News)),
         }

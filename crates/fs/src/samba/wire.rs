@@ -92,8 +92,8 @@ pub(super) enum Request {
     Means(Option<Ino>),
     /// How is this name spelt in this directory?
     Spell(Ino, Vec<u8>),
-    /// Only says who the user is.
-    Acts,
+    /// Says who the user is. If Samba is about to write to a stream, it also says through which handle, which is otherwise 0.
+    Acts(u64),
     /// Samba is answering a search for this name, which this directory has in another Unicode form. It would not take that for a match.
     Seeks(Ino, Vec<u8>),
     /// What is the next change in a directory that the client has open? [`Answer::No`] if there is none.
@@ -170,7 +170,7 @@ impl Request {
             (6, _) if is_bare => Self::Gone(handle),
             (7, _) if is_bare => Self::Means(file),
             (8, Some(dir)) if flags == 0 => Self::Spell(dir, text),
-            (9, _) if is_bare => Self::Acts,
+            (9, _) if is_bare => Self::Acts(handle),
             (10, Some(dir)) if flags == 0 => Self::Seeks(dir, text),
             (11, _) if is_bare => Self::News,
             (12, _) if is_bare => Self::Flushes(handle),
