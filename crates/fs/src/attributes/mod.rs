@@ -337,7 +337,7 @@ impl FileSystem {
         let unsaved = match self.0.files.get(ino) {
             Some(file) => file.state.lock().await.unsaved.is_some(),
             None => false,
-        };
+        } || self.has_staged_attrs(ino).await;
         // A version that is no longer shown may or may not have been committed; never claim that it was.
         let rows = self.0.site.view();
         let state = match rows.is_committed(ino) {
@@ -376,7 +376,9 @@ impl FileSystem {
             return self.set_acl(caller, ino, name, value, false).await;
         }
         self.refuse_samba_without_module(caller)?;
-        if self.stage_stream(caller, ino, (&name, value.as_deref()), must_exist).await? {
+        if self.stage_flags(caller, ino, &name, value.as_deref())
+            || self.stage_stream(caller, ino, (&name, value.as_deref()), must_exist).await?
+        {
             return Ok(());
         }
         let Some(must_exist) = must_exist else {
