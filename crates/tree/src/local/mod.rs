@@ -40,6 +40,7 @@ mod seal;
 mod silence;
 pub(crate) mod sketch;
 mod stale;
+mod stale_layers;
 mod stall;
 mod supplanted;
 mod twins;
