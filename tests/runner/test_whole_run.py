@@ -45,8 +45,11 @@ class WholeRun(unittest.TestCase):
     def test_a_run_that_takes_too_long_is_ended_and_says_in_what(self):
         # As in a shell's background job.
         self.addCleanup(signal.signal, signal.SIGINT, signal.signal(signal.SIGINT, signal.SIG_IGN))
-        status, block = self.play("all:\n\tsleep 1000\n", HAWSER_TEST_LIMIT="3")
-        self.assertEqual((status, block), (1, ["test step::sleep_1000 ... FAILED", "test run::not_done_in_3_seconds ... FAILED"]))
+        # The step is slow to end, as the runner is. If it ended before `make` took the interrupt,
+        # `make` might lose track of it and name no step.
+        step = "trap 'sleep 5; exit 1' INT; while :; do sleep 0.1; done"
+        status, block = self.play(self.runner(step), HAWSER_TEST_LIMIT="5")
+        self.assertEqual((status, block), (1, ["test step::scripts::run_tests ... FAILED", "test run::not_done_in_5_seconds ... FAILED"]))
 
     def test_the_errors_of_another_make_name_no_step(self):
         makefile = "all:\n\t@printf 'make: *** [%s: x] Error 1\\n' debian/rules:2 Makefile:99\n\tfalse\n"
