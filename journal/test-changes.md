@@ -902,3 +902,32 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 |---|---|---|
 | The checker's `WholeVersions`, for the copy that a busy backup leaves | The excuse for an empty copy is gone, so the check is again that of a7fbd9a3. Its test now demands the accusation in all three cases. [The product is mended](bugs/restored-site-leaves-empty-copy-of-finished-save.md) | Only stricter |
 | `removal-after-full-disk-drops-history`, `removing-a-silent-node-drops-history` | Each had to cut a node off in the 0.8 s between `recover` and its getting its vote back. With a `sleep 5` there the first always failed, since two voters with one cut off have no majority. That node's log is now made immutable just before `recover`, so it cannot become a voter. With the same `sleep` it holds. The cut and all verdicts are unchanged | Awaited |
+
+## A disk for every test program, a name for every failure, and an independent reference
+
+The runner was tried with the real Makefile and scripts, a mock `cargo`, mock test programs and one-line stories. The rest was read, and not run.
+
+| Change | Verdict |
+|---|---|
+| Each test program runs under `scripts/isolate`, with `CI=1` | As strict, by a reader. Phases, lanes, filters and limits are unchanged, every test that could skip itself now fails instead, and stories fail without root. Two things are gentler: a story's or program's `flock` is its own, and a machine with under 30 GiB free and more memory keeps the images in memory, where a sync is quicker |
+| Every failure names itself | Confirmed, by a reader, for a story that shows, one that cannot be tried, a test that fails, hangs or aborts, a checker's seed, a lint, a traceback, and the run's limit in the stories, a program and a build step. Only `make`'s own error line follows the names |
+| Old releases, tools, linters and Samba's headers are cached outside the clone | Accepted, by a reader. The linters and the headers were made in an empty cache, the Rust builds were not. Samba's build dependencies are installed only together with the headers, so the cache must not outlive the machine's packages |
+| The reference works out withdrawals, and which entries must wait for a lock | Stricter, by a reader. The site was free to withdraw or not, and to wait or not. Now both are demanded, and nothing asks `is_withdrawn`. The narrower `is_given_up` serves only that |
+| What the simulator still takes from the product | The level. Any further wait for a lock, from `lock_awaited_by`: its bound compares names without their folders, lets one held entry excuse the others, and lasts while the site counts any left database or overdue look. That is as before, and wider than the two cases that `check/waits.rs` names. The shown tree, for where a lock is and what has ever been shown. What sealing the drafts gives. The excuses `is_frozen` and `is_held_back` for `committed`. And `stranded`, for what `settle_without` fetches |
+| `rotten-old-version-keeps-node-from-being-replaced` calls `beyond_parity` | Accepted, by a reader. Parity would mend its one sector, and the bug would hide. The control and the verdict are the same, and it is still expected to fail. Its `Needs` line still says one sector |
+| `FORMAT` and `LAST_LEVEL` in `kept` and `upgrades` | As strict, by a reader. The defaults are the old constants, and level 5 meets the same demands. `LAST_LEVEL=5` needs `tests/defects/runbooks/releases.bash`, which 89d86748 lacks |
+| Eleven scripts that judge seconds move from `limits` to `tools/bench/stalls` | Accepted, by a reader. They were never in CI, so nothing leaves it. Their bugs still lack a test that counts work |
+
+The reader found these faults in the runner, and mended them:
+
+| Fault | Mend |
+|---|---|
+| The test of a parallel `make` raced: the first step could fail before the second started. Alone on three busy cores, that `make` did so 63 times in 100 | `--keep-going`: 0 in 100 |
+| The test of the limit failed 8 times in 24 under load. A step that dies of the interrupt at once makes `make` say `wait: No child processes`, and name nothing | Its step is slow to end: 0 in 40. A real step that dies so is still named only as `run::not_done` |
+| In a shell's background job the steps ignored the limit's interrupt, and that test failed | The steps inherit the default |
+| A story that outlasted the interrupt held up the run past its grace, and no test was named | It is killed after 60 s |
+| A process that a step left behind held the output open, and so the run, beyond any limit | Reading stops once `make` has ended |
+| A step that quoted another project's `make`, as Samba's does, crashed `whole-run` | Only this Makefile's commands count |
+| A test program that exited early with 0 passed, with all its tests counted. That is older | It must print its result |
+| A program that aborted while listing its tests lost the names of all other failures | It is named as aborted |
+| A hung program's logs went with its disk | It gets 30 s to leave them |
