@@ -86,6 +86,8 @@ impl Level {
     pub const BOUND_PRIVILEGES: Self = Self(6);
     /// Adds the rows of the entries that wait for a lock.
     pub const WAITS_FOR_LOCKS: Self = Self(6);
+    /// Adds the row by which a file that a silent node has just closed stays held.
+    pub const SUSPENDED_CLOSES: Self = Self(6);
 }
 
 /// What a program, or a whole site, can work with. It is in every greeting, so it never gains a field.

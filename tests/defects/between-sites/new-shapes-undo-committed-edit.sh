@@ -21,7 +21,7 @@ state() { getfattr --absolute-names --only-values -n user.hawser.state "$S/surve
 must lab heal; settle
 for top in "$B" "$S"; do
     cd "$top/survey" || untried "the folder is gone"
-    [ "$(cat wrecks.dbf wrecks.shp | xargs)" = "corrected depths shapes" ] && [ "$(cat ./*conflict* | xargs)" = "wrong depths shapes more" ] ||
+    [ "$(cat wrecks.dbf wrecks.shp | xargs); $(cat ./*conflict* | xargs)" = "corrected depths shapes; wrong depths shapes more" ] ||
         shows "the layers are $(grep . -- * | xargs -d '\n' printf '%s; ')"
 done
 cd / && holds

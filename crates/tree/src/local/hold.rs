@@ -91,7 +91,8 @@ impl Tree<'_> {
         slots.retain(|slot| edit.slot(*slot).now.as_ref().is_none_or(|now| left.contains(&now.ino)));
         for slot in slots {
             edit.slot(slot).now.iter().for_each(|now| _ = left.remove(&now.ino));
-            if may_return && edit.suspend_close(slot, node) {
+            let may_wait = may_return && edit.tree.view().level() >= Level::SUSPENDED_CLOSES;
+            if may_wait && edit.suspend_close(slot, node) {
                 continue;
             }
             // No other node can finish what this one had begun.
