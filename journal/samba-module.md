@@ -45,7 +45,7 @@ Samba keeps a stream in an attribute. It removes them all when a file is overwri
 - Staging alone would have made a new mixture, since the rest of a broken rewrite would go into the old stream. So a rewrite has a note, as a file's has, and the rest is refused.
 - A new stream, a patch, and what follows a flush are saved write by write, as on any server. They replace nothing that a drop could bring back whole.
 
-Still not as on one server: a resumed file keeps its old streams. A stream that was closed during a dropped overwrite stays with the old bytes, since it is a save. Old streams count toward the bound until the overwrite is finished, and a half that does not fit beside them is only logged.
+Still not as on one server: a stream that was closed during a dropped overwrite stays with the old bytes, since it is a save. Old streams count toward the bound until the overwrite is finished, and a half that does not fit beside them is only logged.
 
 ## What failed
 

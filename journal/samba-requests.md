@@ -47,7 +47,27 @@ Another site's value replaces a stream in place, and Samba makes each write by r
 
 What this node's other clients save is no surprise to a handle, as on one server. A value that lands between the node's look and its call is not seen. That is one round of the site's log.
 
+Staged writes were first credited to the connection's newest handle on the stream, so an older one's flush saved nothing. Crediting all would have let an idle handle's close finish a half.
+Samba keeps a handle on the file for each handle on a stream, and sets the attribute through that. So the module can say which it is.
+
+## An overwrite's attributes
+
+Samba keeps DOS attributes and the creation time in one extended attribute. What an overwriting client sets there is staged until its flush or close (`fs/src/samba/flags.rs`), so the old version comes back with its own.
+`random-requests-take-effect-in-part` found that. It compares what another node shows with a plain model, after each overwrite, stream, delete and restore.
+Its first model had a client's leaving delete a stream that was marked for that. Samba does not, on any disk: `close_file_in_loop` parts the stream from its file first.
+
+## A doubted length
+
+A client that returns from a broken save and only sets a length may be finishing that save, so nothing finishes that change. But setting it aside took along whatever others had saved since.
+
+| Option | Outcome |
+|---|---|
+| Keep the length from the file until the next write tells | The client's own query would then contradict its request |
+| Cut the file back when another writes | That one may have seen the new length, and written by it |
+| Let the length stay once another has written | Taken. The old version gains zeros, as on any server, and the client's close still fails |
+
 ## What is left
 
 - To overwrite or delete a file takes the streams that it shows at that moment, read or not.
+- A resumed overwrite lacks the DOS attributes that it had set before it was broken off.
 - A dropped scratch file that another client still has open is set aside, and outlives that client's close.

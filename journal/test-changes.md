@@ -890,3 +890,9 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 | Test | Change | Verdict |
 |---|---|---|
 | `file_state/tests/model.rs` | A handle that empties a file which is empty only by the other's unfinished overwrite now counts as having cut bytes. So its first append no longer makes the file a log that is whole by itself. Half a version is judged in more cases, and "a whole version is held back" in as many fewer | None yet |
+
+## A doubted length, and a colleague's save
+
+| Test | Change | Verdict |
+|---|---|---|
+| `nothing_finishes_writes_that_are_in_doubt` (`file_state/tests/doubt.rs`) | It demanded that a doubted length is set aside even after another handle has written and synced. That takes the other's save from the name (`doubted-length-takes-colleagues-save-along`). The other now writes before the doubt, or not at all. A new test demands the opposite for a later write. **For that case the demand is reversed:** the new length stays, as in 0.3.0 | None yet |

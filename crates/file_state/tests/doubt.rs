@@ -22,8 +22,7 @@ fn is_called_whole(file: &mut FileState, event: Event) -> bool {
     is_whole
 }
 
-fn lengthened_in_doubt() -> FileState {
-    let mut file = FileState::default();
+fn lengthened_in_doubt(mut file: FileState) -> FileState {
     for event in [Event::Doubt(OWN, true), Event::Write(OWN, Write::Grow(14), 12)] {
         assert!(!is_called_whole(&mut file, event));
     }
@@ -35,7 +34,6 @@ fn explore(file: &FileState, history: &mut Vec<Event>) {
         Event::Close { handle: OWN, can_map: false, is_empty: false },
         Event::Unlock(OWN),
         Event::Sync { handles: vec![OWN, OTHER], can_map: false },
-        Event::Write(OTHER, Write::At(4..6), 14),
         Event::FinishAll,
         Event::Flush,
         Event::Abandon(OWN),
@@ -54,12 +52,32 @@ fn explore(file: &FileState, history: &mut Vec<Event>) {
 
 #[test]
 fn nothing_finishes_writes_that_are_in_doubt() {
-    explore(&lengthened_in_doubt(), &mut Vec::new());
+    explore(&lengthened_in_doubt(FileState::default()), &mut Vec::new());
+    let mut written = FileState::default();
+    assert!(!is_called_whole(&mut written, Event::Write(OTHER, Write::At(4..6), 12)));
+    explore(&lengthened_in_doubt(written), &mut Vec::new());
+}
+
+#[test]
+fn a_doubt_takes_no_later_save_along() {
+    for write in [Write::At(4..6), Write::Append(2)] {
+        for end in [Event::Abandon(OWN), Event::Release(OWN)] {
+            let mut file = lengthened_in_doubt(FileState::default());
+            is_called_whole(&mut file, Event::Write(OTHER, write.clone(), 14));
+            is_called_whole(&mut file, Event::Sync { handles: vec![OTHER], can_map: false });
+            file.handle(Instant::now(), end);
+            while let Some(action) = file.next_action() {
+                assert_ne!(action, Action::BreakOff);
+                file.handle(Instant::now(), Event::Done(action));
+            }
+            assert!(!file.is_held());
+        }
+    }
 }
 
 #[test]
 fn they_can_be_finished_once_the_doubt_has_ended() {
-    let mut file = lengthened_in_doubt();
+    let mut file = lengthened_in_doubt(FileState::default());
     assert!(!is_called_whole(&mut file, Event::Doubt(OWN, false)));
     assert!(is_called_whole(&mut file, Event::Sync { handles: vec![OWN], can_map: false }));
 }

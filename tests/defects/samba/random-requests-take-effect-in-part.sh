@@ -46,7 +46,8 @@ def play(seed):
             file = pc.open(f'{name}:{stream}', WRITE, disposition=5); pc.write(file, data); end(pc, file, how)
             if how != 'leave' or stream not in model['streams']: model['streams'][stream] = data
         elif step == 'unstream':
-            end(pc, pc.open(f'{name}:{stream}', DELETE, DELETE_ON_CLOSE, disposition=3), dice.choice(['close', 'leave'])); model['streams'].pop(stream, None)
+            # Samba deletes no stream for a client that leaves, on any disk.
+            end(pc, pc.open(f'{name}:{stream}', DELETE, DELETE_ON_CLOSE, disposition=3), 'close'); model['streams'].pop(stream, None)
         elif step == 'restore':
             subprocess.run(['$HAWSER', 'lab', 'settle'], check=True, capture_output=True)
             end(pc, pc.open(name, DELETE, DELETE_ON_CLOSE), dice.choice(['close', 'leave']))

@@ -16,9 +16,11 @@ use crate::{Caller, FileSystem, Result};
 
 const FLAGS_XATTR: &[u8] = b"user.DOSATTRIB";
 
-/// For each file that is being overwritten: the handle that does so, and the attribute's new value.
+/// The handle that overwrites a file, and the attribute's new value.
+type Staged = (Arc<ClientOpen>, Vec<u8>);
+
 #[derive(Default)]
-pub(super) struct StagedFlags(Mutex<HashMap<Ino, (Arc<ClientOpen>, Vec<u8>)>>);
+pub(super) struct StagedFlags(Mutex<HashMap<Ino, Staged>>);
 
 impl StagedFlags {
     /// Ask before reading what is saved, since a flush may move them from here to there.
@@ -61,7 +63,7 @@ impl FileSystem {
     /// The client has flushed or closed `open`, and its bytes in `file` are saved.
     pub(super) async fn finish_flags(&self, open: &Arc<ClientOpen>, file: Ino) -> Result<()> {
         let staged = &self.0.samba_clients.flags.0;
-        let is_own = |(by, _): &&(Arc<ClientOpen>, _)| Arc::ptr_eq(by, open);
+        let is_own = |(by, _): &&Staged| Arc::ptr_eq(by, open);
         // A flush has a thread of its own, so the client may set them again meanwhile.
         loop {
             let Some((_, value)) = staged.lock().get(&file).filter(is_own).cloned() else { return Ok(()) };
