@@ -932,3 +932,9 @@ The reader found these faults in the runner, and mended them:
 | A test program that exited early with 0 passed, with all its tests counted. That is older | It must print its result |
 | A program that aborted while listing its tests lost the names of all other failures | It is named as aborted |
 | A hung program's logs went with its disk | It gets 30 s to leave them |
+
+## A doubted length, and a colleague's save
+
+| Test | Change | Verdict |
+|---|---|---|
+| `nothing_finishes_writes_that_are_in_doubt` (`file_state/tests/doubt.rs`) | It demanded that a doubted length is set aside even after another handle has written and synced. That takes the other's save from the name (`doubted-length-takes-colleagues-save-along`). The other now writes before the doubt, or not at all. A new test demands the opposite for a later write. **For that case the demand is reversed:** the new length stays, as in 0.3.0 | None yet |
