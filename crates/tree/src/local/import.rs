@@ -76,11 +76,11 @@ impl Tree<'_> {
         shipment: &Shipment,
         journal: &mut dyn Journal,
     ) -> Vec<Result<(), CallError>> {
-        let mut loader = Loader { tree: self, journal, owner, ops: Vec::new(), has_flushed: false };
+        let mut loader = Loader { tree: self, journal, owner, ops: Vec::new() };
         let outcomes = match loader.directory(shipment) {
             Ok(dir) => {
                 loader.tree.guard_directory(owner.0, dir.members[0], loader.journal);
-                loader.add_all(&dir, &shipment.goods)
+                shipment.goods.iter().map(|thing| loader.add(&dir, thing)).collect()
             }
             Err(error) => vec![Err(error); shipment.goods.len()],
         };
@@ -95,8 +95,6 @@ struct Loader<'t, 'a> {
     owner: (u32, u32),
     /// Creates that are not shown yet.
     ops: Vec<Op>,
-    /// Since the goods' names were looked up.
-    has_flushed: bool,
 }
 
 impl Loader<'_, '_> {
@@ -130,15 +128,7 @@ impl Loader<'_, '_> {
         Ok(dir)
     }
 
-    fn add_all(&mut self, dir: &Directory, goods: &[Imported]) -> Vec<Result<(), CallError>> {
-        let are_free =
-            self.tree.view().map(goods, |view, thing| view.thing_named(dir, &thing.name).is_none());
-        self.has_flushed = false;
-        goods.iter().zip(are_free).map(|(thing, was_free)| self.add(dir, thing, was_free)).collect()
-    }
-
-    /// If the thing's name `was_free` before the first of the goods came, it stays so until the next flush.
-    fn add(&mut self, dir: &Directory, thing: &Imported, was_free: bool) -> Result<(), CallError> {
+    fn add(&mut self, dir: &Directory, thing: &Imported) -> Result<(), CallError> {
         require(thing.body.is_valid(), CallError::Invalid)?;
         check_attrs(&thing.attrs)?;
         let rules = self.tree.header.names;
@@ -147,8 +137,7 @@ impl Loader<'_, '_> {
         ) {
             self.flush();
         }
-        let is_free = was_free && !self.has_flushed;
-        let Some(there) = (!is_free).then(|| self.tree.view().thing_named(dir, &thing.name)).flatten() else {
+        let Some(there) = self.tree.view().thing_named(dir, &thing.name) else {
             if thing.body.is_directory() {
                 self.tree.view().check_depth(dir)?;
             }
@@ -173,7 +162,6 @@ impl Loader<'_, '_> {
     }
 
     fn flush(&mut self) {
-        self.has_flushed = true;
         // Landed before they exist, so each is indexed once and is never incoming. Such a record shows nothing.
         for Op { seen, .. } in &self.ops {
             let landed = Landed {
@@ -193,7 +181,9 @@ impl Loader<'_, '_> {
             );
         }
         if !self.ops.is_empty() {
+            self.tree.touched.skips_newcomers = self.tree.count_imported(self.ops.len());
             self.journal.append(self.tree, self.owner.0, std::mem::take(&mut self.ops));
+            self.tree.touched.skips_newcomers = false;
         }
     }
 }

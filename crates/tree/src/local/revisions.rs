@@ -21,6 +21,12 @@ use crate::{Companion, Tree, View, is_lock_name};
 /// This begins the rows of `Table::Locked` that list newcomers.
 const ROW: &[u8] = b"N";
 
+/// This one has how many things the latest import has made, and the second of its last entry.
+const IMPORTED_ROW: &[u8] = b"N\x02";
+
+/// After a longer pause, an import counts as another.
+const IMPORT_PAUSE_S: u64 = 5;
+
 /// What replaces a file is saved at most so many seconds before the delete.
 const WITHIN_S: i64 = 600;
 
@@ -114,6 +120,9 @@ impl Tree<'_> {
     ///
     /// An import's entry has hundreds, so each list is read and written once, and the lists side by side.
     pub(super) fn note_newcomers(&mut self, entry: EntryRef, ops: &[Op]) {
+        if self.touched.skips_newcomers {
+            return;
+        }
         let (mut arrivals, now_s) = (BTreeMap::<List, Vec<Newcomer>>::new(), self.now.parts().0);
         for op in ops {
             let (Action::Create { place, body: Body::File(_), .. }
@@ -130,6 +139,17 @@ impl Tree<'_> {
         let arrivals = Vec::from_iter(arrivals);
         let rows = self.view().map(&arrivals, |view, (list, new)| view.rows_with(*list, new, now_s));
         rows.into_iter().flatten().for_each(|(key, row)| self.txn.put_bytes(Table::Locked, key, row));
+    }
+
+    /// Counts the things of an import's entry. Returns whether that import has filled the lists already.
+    ///
+    /// Its further files could only push as many others out, and listing them would double its time.
+    pub(super) fn count_imported(&mut self, things: usize) -> bool {
+        let now_s = self.now.parts().0;
+        let last = load::<(u64, i64)>(self.rows(), Table::Locked, IMPORTED_ROW);
+        let before = last.filter(|(_, at_s)| now_s.abs_diff(*at_s) <= IMPORT_PAUSE_S).map_or(0, |it| it.0);
+        self.txn.put(Table::Locked, IMPORTED_ROW, &(before + things as u64, now_s));
+        before >= NAME_SLOTS * PAGE_LENGTHS[0] as u64
     }
 
     /// The versions that replace the files which `ops` delete.

@@ -20,7 +20,7 @@ use hawser_model::{Level, Name, ObjectId, Place, UNIT_XATTR, Unit, codec};
 use super::Journal;
 use super::draft::{Cause, Draft, REFILL_MS};
 use super::edit::Edit;
-use super::layers::parts_of_layer;
+use super::layers::{may_be_part_of_layer, parts_of_layer};
 use crate::storage::{Key, Table, decode_row, load};
 use crate::view::Directory;
 use crate::{Ascent, Companion, DraftId, Tree, View, is_lock_name};
@@ -35,6 +35,9 @@ const DUE_SLOTS: u64 = 4096;
 
 /// How long a change to a family waits for the rest of the same save, with which it is then one entry.
 const FAMILY_LINGER_MS: u64 = 1_000;
+
+/// For so many places in one directory, going through its names is cheaper than looking for each one's logs.
+const MANY_PLACES: usize = 16;
 
 /// The units of some places.
 #[derive(Default)]
@@ -74,19 +77,25 @@ impl Tree<'_> {
         let mut units =
             Units { folders: std::mem::take(&mut self.touched.units_of_folders), ..Units::default() };
         let view = self.view();
-        // A lock file tells of the present, and is no part of anybody's work.
-        let places = Vec::from_iter(places.iter().filter(|place| !is_lock_name(&place.name)));
-        let families = view.map(&places, |view, place| view.family_at(place));
-        places.into_iter().zip(families).for_each(|(place, family)| units.add(&view, place, family));
+        for places in places.chunk_by(|a, b| a.parent == b.parent) {
+            let may_have_logs =
+                places.len() < MANY_PLACES || view.may_have_logs(places[0].parent, 4 * places.len());
+            places.iter().for_each(|place| units.add(&view, place, may_have_logs));
+        }
         self.touched.units_of_folders = std::mem::take(&mut units.folders);
         units
     }
 }
 
 impl Units {
-    fn add(&mut self, view: &View, place: &Place, family: Option<Vec<Place>>) {
+    fn add(&mut self, view: &View, place: &Place, may_have_logs: bool) {
+        // It tells of the present, and is no part of anybody's work.
+        if is_lock_name(&place.name) {
+            return;
+        }
         self.all.extend(self.folders.of(view, place.parent));
-        if let Some(members) = family
+        if (may_have_logs || Companion::of(&place.name).is_some() || may_be_part_of_layer(&place.name))
+            && let Some(members) = view.family_at(place)
             && self.all.insert(Unit(codec::short_hash(&(place.parent, view.key(&members[0].name)))))
         {
             self.relatives.extend(members);
@@ -121,6 +130,18 @@ impl View<'_> {
     fn is_git_directory(&self, id: ObjectId, name: &Name) -> bool {
         let has = |name: &str| !self.tenants(&[id], &self.header.names.key(name.as_bytes())).is_empty();
         name.as_bytes().ends_with(b".git") || ["HEAD", "objects", "refs"].into_iter().all(has)
+    }
+
+    /// False if no name in a directory is a database's log's, or has just been. It reads only about `most` names.
+    fn may_have_logs(&self, id: ObjectId, most: usize) -> bool {
+        let Some(dir) = self.directory_of(id) else { return true };
+        let prefixes = Vec::from_iter(dir.members.iter().map(|member| Key::of(*member)));
+        let rows =
+            |table| prefixes.iter().flat_map(move |it| self.rows.scan(table, it.as_ref(), it.as_ref()));
+        rows(Table::Names).chain(rows(Table::Vacancies)).enumerate().any(|(count, (key, _))| {
+            let name = Name::new(Key::split_object(&key).1.to_ascii_lowercase());
+            count >= most || name.ok().is_none_or(|name| Companion::of_log(&name).is_some())
+        })
     }
 
     /// The places of the family that a file at `place` is in, beginning with its head's.

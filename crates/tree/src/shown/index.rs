@@ -298,6 +298,8 @@ pub(crate) struct Touched {
     pub latecomers: Latecomers,
     /// Forgotten whenever a name or a directory changes.
     pub units_of_folders: UnitsOfFolders,
+    /// The entry that is being written is [a long import's](Tree::count_imported).
+    pub skips_newcomers: bool,
     /// Entries that would be held at a higher level.
     pub early: Vec<Early>,
     /// See [`Tree::note_adopted`].

@@ -156,11 +156,16 @@ impl<'a> Txn<'a> {
 
     /// Like [`Self::delete`], but leaves no trace of a row that only this transaction has put.
     pub(crate) fn retract(&mut self, table: Table, key: &[u8]) {
-        if self.changes(table, key) && self.below.get(table, key).is_none() {
+        if self.adds(table, key) {
             self.changes.table_mut(table).remove(key);
         } else {
             self.delete(table, key);
         }
+    }
+
+    /// Whether a row has been put or deleted that was not there before.
+    pub(crate) fn adds(&self, table: Table, key: &[u8]) -> bool {
+        self.changes(table, key) && self.below.get(table, key).is_none()
     }
 
     /// Whether a row has been put or deleted.

@@ -9,6 +9,7 @@ mod early;
 mod editors;
 mod fuzz;
 mod hubs;
+mod imports;
 mod last_saves;
 mod late;
 mod locks;

@@ -157,16 +157,21 @@ impl Tree<'_> {
     pub(crate) fn take_witnessed(&mut self, own: EntryRef, steps: &[Step], units: &[Unit]) -> Vec<EntryRef> {
         let (changed, mut named) = (self.view().lanes_changed(steps), BTreeSet::new());
         let mut lanes = self.view().lanes_of(steps, units);
-        // Nobody else can have touched what is new.
+        // Nobody else can have touched what is new, nor any name in a new directory.
+        let mut directories = BTreeSet::from_iter(steps.iter().flat_map(Step::places).map(|it| it.parent));
+        directories
+            .retain(|id| id.0.origin == own.origin && self.txn.adds(Table::Objects, Key::of(*id).as_ref()));
+        lanes.retain(|lane| {
+            changed.contains(lane) || !matches!(lane, Lane::Name(id, _) if directories.contains(id))
+        });
         for step in steps.iter().filter(|step| matches!(step, Step::Creates(..))) {
             let lane = Lane::Object(step.seen().object);
             if !changed.contains(&lane) {
                 lanes.remove(&lane);
             }
         }
-        let lanes = Vec::from_iter(lanes);
-        let witnessed = self.view().map(&lanes, |view, lane| view.witnessed(lane));
-        for (lane, mut entries) in lanes.into_iter().zip(witnessed) {
+        for lane in lanes {
+            let mut entries = self.view().witnessed(&lane);
             entries.retain(|it| it.origin != own.origin);
             // The site's next life is another origin.
             if !entries.is_empty() || changed.contains(&lane) || matches!(lane, Lane::Unit(_)) {
