@@ -30,6 +30,11 @@ const SHORE: &str = "shore";
 const OFFICE: &str = "office";
 const VESSEL: &str = "vessel";
 
+/// With a shorter site log, a new node is sent that log, which lacks the benchmark's rows.
+const ENTRIES_FOR_A_SNAPSHOT: usize = 600;
+
+const FOLLOWERS_LAG: Duration = Duration::from_secs(30);
+
 /// How often the person at each site saves.
 const SAVE_EVERY: Duration = Duration::from_millis(100);
 
@@ -63,6 +68,7 @@ pub fn run(run: &Run, arguments: &Arguments, nodes: usize) -> Result<()> {
     stage("adding the other nodes", || {
         each_at_once(lab.sites(), |site| Ok((2..=nodes).try_for_each(|n| grow(format!("{site}-{n}")))?))
     })?;
+    apart.iter().try_for_each(|site| check_equal(lab, lab.nodes(site)))?;
     poll(PATIENCE, || Ok(arguments.primary_away || lab.status(SHORE)?.committed_csn > before_epoch))?;
     arguments.pause()?;
 
@@ -74,7 +80,7 @@ pub fn run(run: &Run, arguments: &Arguments, nodes: usize) -> Result<()> {
     let knows_all = |site: &str| Ok(lab.path_status(site, &last(site))?.state == "committed");
     time(lab, arguments, &lab.sites(), &|| at_both(&knows_all))?;
     stage("landing the versions", || bed.deliver_all())?;
-    ensure!(lab.status(SHORE)?.tree_digest == lab.status(VESSEL)?.tree_digest, "the trees differ");
+    check_equal(lab, [SHORE, VESSEL].iter().flat_map(|site| lab.nodes(site)).collect())?;
     each_at_once(lab.sites(), |site| {
         let (memory, start) = (peak_memory_mb(lab, &site)?, Instant::now());
         lab.kill(&site)?;
@@ -88,6 +94,14 @@ pub fn run(run: &Run, arguments: &Arguments, nodes: usize) -> Result<()> {
         Ok(())
     })
     .map(drop)
+}
+
+/// A follower may be a moment behind its leader.
+fn check_equal(lab: &Lab, nodes: Vec<String>) -> Result<()> {
+    let digests = || nodes.iter().map(|node| Ok(lab.status(node)?.tree_digest)).collect::<Result<Vec<_>>>();
+    let are_equal = || digests().map(|all| all.iter().all(|it| *it == all[0]));
+    ensure!(poll(FOLLOWERS_LAG, are_equal)?.is_some(), "the trees differ: {nodes:?} have {:?}", digests()?);
+    Ok(())
 }
 
 /// A site's last operation makes an empty file. When that is committed there, so is all before it.
@@ -144,6 +158,8 @@ fn time(
 }
 
 fn stop(lab: &Lab, site: &str) -> Result<Replica> {
+    let padding = lab.mount(site).join(POOL).join(site);
+    (0..ENTRIES_FOR_A_SNAPSHOT).try_for_each(|n| std::fs::create_dir_all(padding.join(n.to_string())))?;
     lab.stop(site)?;
     Replica::open(&lab.data_dir(site).join("rows"))
 }
