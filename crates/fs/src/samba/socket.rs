@@ -191,7 +191,7 @@ impl Connection {
                     Err(_) => Answer::Unknown,
                 });
             }
-            Request::Acts => {}
+            Request::Acts(handle) => self.client.writes_through(self.opens.get(&handle)),
             Request::Seeks(dir, name) => self.client.seeks(dir, name),
             Request::News => return Ok(self.inbox.take().map_or(Answer::No, Answer::News)),
         }
@@ -229,6 +229,7 @@ impl Connection {
         self.client.end_opening(open);
         self.fs.end_open(open, Word::Dropped).await;
         self.fs.leave_streams(open).await;
+        self.fs.0.samba_clients.flags.discard(open);
         open.give_up_claim();
     }
 

@@ -181,7 +181,9 @@ impl Loader<'_, '_> {
             );
         }
         if !self.ops.is_empty() {
+            self.tree.touched.skips_newcomers = self.tree.count_imported(self.ops.len());
             self.journal.append(self.tree, self.owner.0, std::mem::take(&mut self.ops));
+            self.tree.touched.skips_newcomers = false;
         }
     }
 }

@@ -157,7 +157,13 @@ impl Tree<'_> {
     pub(crate) fn take_witnessed(&mut self, own: EntryRef, steps: &[Step], units: &[Unit]) -> Vec<EntryRef> {
         let (changed, mut named) = (self.view().lanes_changed(steps), BTreeSet::new());
         let mut lanes = self.view().lanes_of(steps, units);
-        // Nobody else can have touched what is new.
+        // Nobody else can have touched what is new, nor any name in a new directory.
+        let mut directories = BTreeSet::from_iter(steps.iter().flat_map(Step::places).map(|it| it.parent));
+        directories
+            .retain(|id| id.0.origin == own.origin && self.txn.adds(Table::Objects, Key::of(*id).as_ref()));
+        lanes.retain(|lane| {
+            changed.contains(lane) || !matches!(lane, Lane::Name(id, _) if directories.contains(id))
+        });
         for step in steps.iter().filter(|step| matches!(step, Step::Creates(..))) {
             let lane = Lane::Object(step.seen().object);
             if !changed.contains(&lane) {
