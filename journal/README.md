@@ -63,6 +63,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Formats that only grow](formats.md)
 - [Converting format 2](converting.md)
 - [Levels: two releases in one fleet](levels.md)
+- [Moving five cures to level 6](level-6.md)
 
 ## Links
 
@@ -171,6 +172,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [The bugs that ffea39cb admitted](bugs-at-ffea39cb.md), and [what has become of each](outcomes.md)
 - [Simulation: what it found, and whether it can fail](simulation.md)
 - [The promise checker](promise-checker.md)
+- [The bugs of a7fbd9a3, by rank](bugs-at-a7fbd9a3.md), [those that it admitted](admitted-at-a7fbd9a3.md), and their roots [in the mount](roots-mount.md) and [in the core](roots-core.md)
 - [Can the promise checker fail?](planted-bugs.md)
 - [The audit's rounds](audit.md)
 - [What the fault tests excuse or avoid](excuses.md)
@@ -182,6 +184,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [A database's log names its version](database-logs.md)
 - [Where the tests' time went](test-time.md)
 - [A test run that can be trusted](dependable-runs.md)
+- [A run that does not depend on its machine](isolated-runs.md)
 - [What new testers found](testers.md)
 - [Reading the architecture as a newcomer](reading-the-architecture.md)
 - [Changes to what tests demand, since db3f671](test-changes.md)

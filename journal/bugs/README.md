@@ -18,43 +18,106 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 
-## Open, and not reached (33)
+## Open, and not reached (96)
 
 - [adopting-site-calls-old-commits-tentative](adopting-site-calls-old-commits-tentative.md): After a takeover, a site called old commits `tentative` for a while
+- [bind-mount-hides-lost-locks-after-restart](bind-mount-hides-lost-locks-after-restart.md): Bind mount hides lost locks after restart
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [busy-folder-queues-opens-and-moves](busy-folder-queues-opens-and-moves.md): A busy folder holds up the moves of users who never touch it
+- [closed-descriptors-lock-stays-for-other-nodes](closed-descriptors-lock-stays-for-other-nodes.md): Closed descriptors lock stays for other nodes
 - [commit-is-called-before-primary-shows-it](commit-is-called-before-primary-shows-it.md): A site said `committed` of a version that the primary did not yet show
 - [conflict-copy-lacks-log-that-was-copied-late](conflict-copy-lacks-log-that-was-copied-late.md): A database that loses its name before its log is copied in is shown without that log
+- [conflict-erases-file-from-the-past](conflict-erases-file-from-the-past.md): Conflict erases file from the past
+- [conflict-takes-file-out-of-the-past](conflict-takes-file-out-of-the-past.md): Conflict takes file out of the past
+- [copied-project-leaves-neither-version](copied-project-leaves-neither-version.md): Copied project leaves neither version
+- [crash-undoes-rename-of-growing-file](crash-undoes-rename-of-growing-file.md): Crash undoes rename of growing file
+- [crashs-copy-fails-every-backup-restore](crashs-copy-fails-every-backup-restore.md): Crashs copy fails every backup restore
+- [dead-waiter-splits-lock](dead-waiter-splits-lock.md): Dead waiter splits lock
+- [delete-drops-another-sites-attribute](delete-drops-another-sites-attribute.md): Delete drops another sites attribute
+- [delete-drops-another-sites-stream](delete-drops-another-sites-stream.md): Delete drops another sites stream
+- [delete-hangs-behind-fsync-that-waits-for-room](delete-hangs-behind-fsync-that-waits-for-room.md): Delete hangs behind fsync that waits for room
+- [deleted-unsaved-file-is-restored-empty](deleted-unsaved-file-is-restored-empty.md): A file that is deleted before its first save is restored empty
+- [destructions-command-leaves-ransomwares-names](destructions-command-leaves-ransomwares-names.md): Destructions command leaves ransomwares names
+- [escaped-file-opens-on-another-node](escaped-file-opens-on-another-node.md): A file that has left a closed folder can be opened on another node
 - [far-chmod-refuses-owners-nfs-save](far-chmod-refuses-owners-nfs-save.md): Another site's chmod refuses the owner's save through NFS
+- [fast-clock-spoils-destructions-command](fast-clock-spoils-destructions-command.md): Fast clock spoils destructions command
+- [file-named-journal-is-overwritten-without-record](file-named-journal-is-overwritten-without-record.md): File named journal is overwritten without record
 - [first-node-hangs-before-it-mounts](first-node-hangs-before-it-mounts.md): A new site's first node hung before it had mounted
+- [folder-closed-above-open-file-guards-nothing](folder-closed-above-open-file-guards-nothing.md): Closing a folder does not guard a file that is already open in it
+- [folder-moved-into-unit-falls-behind](folder-moved-into-unit-falls-behind.md): Folder moved into unit falls behind
+- [full-bucket-is-never-freed](full-bucket-is-never-freed.md): Full bucket is never freed
+- [installing-the-release-shuts-out-samba-clients](installing-the-release-shuts-out-samba-clients.md): Installing the release shuts out Samba's clients
+- [installing-the-release-stops-backups](installing-the-release-stops-backups.md): Installing the release stops backups
+- [kept-side-is-overwritten-without-record](kept-side-is-overwritten-without-record.md): Kept side is overwritten without record
 - [killed-sites-backup-rename-empties-name](killed-sites-backup-rename-empties-name.md): A document's name is empty for a moment at other sites, after its writer's site was killed
+- [libreoffice-cannot-open-guarded-file](libreoffice-cannot-open-guarded-file.md): Libreoffice cannot open guarded file
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
+- [lock-losers-close-takes-the-name](lock-losers-close-takes-the-name.md): Lock losers close takes the name
+- [locked-file-moved-into-unit-falls-behind](locked-file-moved-into-unit-falls-behind.md): A locked file that is moved into a marked folder falls behind it
+- [locked-shapefile-is-mixed-for-good](locked-shapefile-is-mixed-for-good.md): A lock on one part leaves a shapefile mixed at every site
+- [locked-shapefile-part-falls-behind](locked-shapefile-part-falls-behind.md): A locked part of a shapefile falls behind the others
+- [lost-marker-stops-all-reads](lost-marker-stops-all-reads.md): Lost marker stops all reads
+- [many-revisions-leave-neither-version](many-revisions-leave-neither-version.md): Many revisions leave neither version
 - [mapped-reader-slows-every-save](mapped-reader-slows-every-save.md): One reader of a large mapping slows every save at the site
-- [mirror-at-restored-site-keeps-what-source-closed](mirror-at-restored-site-keeps-what-source-closed.md): If the whole site that runs `import --mirror` is put back from old disks, later passes can leave open what the source has closed
-- [mirror-brings-lost-file-back-in-the-open](mirror-brings-lost-file-back-in-the-open.md): A mirror brings a lost file back where the source no longer has it
-- [mirror-takes-dismissed-loss-for-delete](mirror-takes-dismissed-loss-for-delete.md): A mirror takes a lost file whose record is closed for a deleted one
+- [merged-folder-is-two-units](merged-folder-is-two-units.md): Merged folder is two units
+- [mirror-breaks-git-repository](mirror-breaks-git-repository.md): Mirror breaks git repository
+- [moved-folder-comes-back-empty](moved-folder-comes-back-empty.md): Moved folder comes back empty
 - [new-leaders-at-both-ends-never-link](new-leaders-at-both-ends-never-link.md): Two sites never link if each is led by a node that the other has not heard of
+- [nfs-change-of-case-is-skipped](nfs-change-of-case-is-skipped.md): Nfs change of case is skipped
 - [nfs-listing-of-busy-folder-fails](nfs-listing-of-busy-folder-fails.md): Through NFS, listing a folder failed if a file in it was deleted meanwhile
 - [nfs-listing-skips-and-repeats-names](nfs-listing-skips-and-repeats-names.md): Through NFS, the listing of a busy folder left names out and repeated others
+- [nodes-of-two-releases-disagree-on-a-name](nodes-of-two-releases-disagree-on-a-name.md): Nodes of two releases disagree on a name
+- [old-layer-is-overwritten-without-record](old-layer-is-overwritten-without-record.md): Old layer is overwritten without record
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
+- [one-misread-condemns-lone-node](one-misread-condemns-lone-node.md): One misread condemns lone node
+- [open-drawing-replaces-old-servers-edit](open-drawing-replaces-old-servers-edit.md): Open drawing replaces old servers edit
+- [other-nodes-reader-follows-file-into-closed-folder](other-nodes-reader-follows-file-into-closed-folder.md): A reader on another node follows a file back into its closed folder
 - [parallel-copies-stall-others-reads](parallel-copies-stall-others-reads.md): Many large copies at once stall other users' reads
+- [pause-gives-name-to-lock-losers-half](pause-gives-name-to-lock-losers-half.md): Pause gives name to lock losers half
 - [paused-nodes-overwritten-stream-is-opened-up](paused-nodes-overwritten-stream-is-opened-up.md): A stream that a paused node's client is overwriting is opened up with its file
+- [power-cut-gives-inode-number-to-another-file](power-cut-gives-inode-number-to-another-file.md): Power cut gives inode number to another file
+- [quota-query-drops-all-open-files](quota-query-drops-all-open-files.md): Quota query drops all open files
 - [recovered-node-reports-damaged-history](recovered-node-reports-damaged-history.md): A node that has outlived its majority raises `damaged-history`
+- [recycle-bin-keeps-nothing](recycle-bin-keeps-nothing.md): Recycle bin keeps nothing
+- [rename-brings-settled-copy-back](rename-brings-settled-copy-back.md): Rename brings settled copy back
+- [rename-keeps-escaped-file-in-the-open](rename-keeps-escaped-file-in-the-open.md): A rename keeps a file in the open that has left a closed folder
 - [renamed-database-leaves-its-log-behind](renamed-database-leaves-its-log-behind.md): A database that another site renames is parted from the log that was copied in with it
+- [renaming-original-takes-copys-commit-back](renaming-original-takes-copys-commit-back.md): Renaming original takes copys commit back
+- [restart-forgets-daemons-description-lock](restart-forgets-daemons-description-lock.md): Restart forgets daemons description lock
+- [restart-forgets-directory-lock](restart-forgets-directory-lock.md): Restart forgets directory lock
+- [restart-forgets-exclusive-lock-file](restart-forgets-exclusive-lock-file.md): Restart forgets exclusive lock file
+- [restored-database-lacks-its-copied-log](restored-database-lacks-its-copied-log.md): A database that is restored by name lacks the log that was copied in with it
 - [restored-site-brings-old-name-back](restored-site-brings-old-name-back.md): A site that was restored while cut off brought an old name back
+- [restored-work-is-overwritten-without-record](restored-work-is-overwritten-without-record.md): Restored work is overwritten without record
+- [return-fills-disk-and-refuses-saves](return-fills-disk-and-refuses-saves.md): Return fills disk and refuses saves
+- [rotten-old-version-keeps-node-from-being-replaced](rotten-old-version-keeps-node-from-being-replaced.md): Rotten old version keeps node from being replaced
+- [samba-dead-overwriter-undoes-later-save](samba-dead-overwriter-undoes-later-save.md): Samba dead overwriter undoes later save
+- [samba-dead-uploader-takes-finished-files-name](samba-dead-uploader-takes-finished-files-name.md): Samba dead uploader takes finished files name
+- [samba-delete-at-paused-node-takes-later-save](samba-delete-at-paused-node-takes-later-save.md): Samba delete at paused node takes later save
+- [samba-stream-save-goes-with-another-sites-delete](samba-stream-save-goes-with-another-sites-delete.md): Samba stream save goes with another sites delete
+- [samba-unlock-gives-half-a-save-the-name](samba-unlock-gives-half-a-save-the-name.md): Samba unlock gives half a save the name
+- [scratch-file-is-refused-with-room-to-spare](scratch-file-is-refused-with-room-to-spare.md): Scratch file is refused with room to spare
+- [second-delete-changes-the-past](second-delete-changes-the-past.md): Second delete changes the past
 - [second-delivery-repeats-unfinished-copy](second-delivery-repeats-unfinished-copy.md): A node that delivers twice leaves two copies of an unfinished rewrite
+- [second-node-ignores-lone-nodes-directory-lock](second-node-ignores-lone-nodes-directory-lock.md): Second node ignores lone nodes directory lock
 - [shell-works-on-in-folder-moved-out](shell-works-on-in-folder-moved-out.md): A shell works on in a folder that another site has moved out of a private one
+- [simulated-locked-file-loses-commit-on-full-primary](simulated-locked-file-loses-commit-on-full-primary.md): Simulated locked file loses commit on full primary
 - [simulated-log-beside-derived-name-is-misjudged](simulated-log-beside-derived-name-is-misjudged.md): In the simulator, a log beside a conflict copy has a record or a name that the checks do not expect
 - [simulated-name-is-empty-while-bytes-cross](simulated-name-is-empty-while-bytes-cross.md): In the simulator, a name is empty while the bytes of its file cross
 - [simulated-rare-seeds-break-checks](simulated-rare-seeds-break-checks.md): In the simulator, rare seeds break other checks
 - [simulated-renames-leave-unexpected-copy](simulated-renames-leave-unexpected-copy.md): In the simulator, renames around a file that somebody has read leave an unexpected copy
 - [simulated-save-through-renamed-temporary-file-makes-copy](simulated-save-through-renamed-temporary-file-makes-copy.md): In the simulator, a save through a handle on a temporary file makes a needless copy once that has been renamed over the document
-- [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
+- [staged-write-takes-time-back](staged-write-takes-time-back.md): Staged write takes time back
+- [survivors-saves-go-to-dead-nodes-copy](survivors-saves-go-to-dead-nodes-copy.md): Survivors saves go to dead nodes copy
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
+- [undoing-a-restore-finds-no-conflict-copy](undoing-a-restore-finds-no-conflict-copy.md): Undoing a restore finds no conflict copy
+- [unit-below-its-level-says-it-holds](unit-below-its-level-says-it-holds.md): Unit below its level says it holds
+- [unreadable-log-sector-stops-lone-node](unreadable-log-sector-stops-lone-node.md): Unreadable log sector stops lone node
+- [unreadable-object-is-never-repaired](unreadable-object-is-never-repaired.md): Unreadable object is never repaired
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (937)
+## Fixed (1012)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -92,6 +155,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [backup-of-edited-version-hides-file](backup-of-edited-version-hides-file.md): A file was out of sight when a later version became a backup, and was also saved over
 - [backup-of-running-node-commits-missing-bytes](backup-of-running-node-commits-missing-bytes.md): A backup that was copied from a running node called files committed that had no bytes
 - [backup-outside-tree-passes-for-reading](backup-outside-tree-passes-for-reading.md): An editor that first copies the file to a backup outside the tree, as LibreOffice does, saves over another site's version with no copy
+- [backup-passes-over-vanished-old-version](backup-passes-over-vanished-old-version.md): A backup left out a vanished old version in silence
 - [backup-restore-leaves-empty-files-and-succeeds](backup-restore-leaves-empty-files-and-succeeds.md): A restore into the mount left empty files, and succeeded
 - [backup-restore-stops-at-lost-and-found](backup-restore-stops-at-lost-and-found.md): A restore onto a new file system stopped at `lost+found`
 - [backup-restored-in-place-commits-missing-bytes](backup-restored-in-place-commits-missing-bytes.md): A backup of a running node that is restored in place calls files committed that have no bytes
@@ -100,6 +164,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [bad-sector-hides-whole-of-last-save](bad-sector-hides-whole-of-last-save.md): One bad sector hides the whole of a recent save
 - [bad-sector-loses-unsent-save](bad-sector-loses-unsent-save.md): One bad sector loses its part of a lone node's save
 - [bad-sector-stops-node](bad-sector-stops-node.md): One sector of a pack that could not be read kept a node from starting
+- [bare-mount-point-takes-saves](bare-mount-point-takes-saves.md): Files that are saved at the bare mount point are in no tree
 - [blank-sector-passes-for-torn-write](blank-sector-passes-for-torn-write.md): A lone node took a blank sector at the end of its log for a write that was cut short
 - [broken-recreation-undoes-earlier-save](broken-recreation-undoes-earlier-save.md): A refused save by delete and create put back an older version than the one it had deleted
 - [broken-rewrite-undoes-earlier-save](broken-rewrite-undoes-earlier-save.md): A refused save by Vim put back an older version than the one it was replacing
@@ -137,6 +202,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [checker-forgot-that-a-lost-node-was-killed](checker-forgot-that-a-lost-node-was-killed.md): The checker forgot that a disaster had killed the node that it loses
 - [checker-ignored-close-after-refused-fsync](checker-ignored-close-after-refused-fsync.md): The promise checker called a version lost that a successful `close` had replaced
 - [checker-took-three-logs-for-one-file](checker-took-three-logs-for-one-file.md): The checker took a site's three open logs for one file
+- [chmod-misses-marked-file-of-last-release](chmod-misses-marked-file-of-last-release.md): A `chmod` misses the marked file that the last release has made
 - [chmod-outruns-staged-writes](chmod-outruns-staged-writes.md): A `chmod` opened up the private bytes that had just been overwritten
 - [chmod-takes-over-authorship](chmod-takes-over-authorship.md): A `chmod` took over the authorship of a version
 - [chmod-turns-removed-lists-mask-into-rights](chmod-turns-removed-lists-mask-into-rights.md): If `setfacl -b` meets another site's `chmod`, the old list's mask can become the group's rights
@@ -146,6 +212,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [clock-jump-destroys-history](clock-jump-destroys-history.md): A clock that jumped ahead at the primary destroyed the history everywhere
 - [clock-jump-stops-reclaiming](clock-jump-stops-reclaiming.md): A clock that was briefly ahead stopped the fleet from dropping history
 - [closed-files-lock-passes-to-next-open](closed-files-lock-passes-to-next-open.md): A closed file's lock passed to the next open
+- [closed-piece-keeps-its-room](closed-piece-keeps-its-room.md): A save is refused while packs keep room that they do not use
 - [closed-root-cuts-hidden-appends](closed-root-cuts-hidden-appends.md): A node that may neither trace programs nor enter the root cuts long appends
 - [colleagues-slow-save-hides-unseen-version](colleagues-slow-save-hides-unseen-version.md): A colleague's file that is moved to a name hides another site's version from a stale editor
 - [commands-misread-symbolic-links](commands-misread-symbolic-links.md): Commands took a path through a symbolic link for another path
@@ -158,6 +225,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [console-calls-backlog-nothing](console-calls-backlog-nothing.md): The console said "nothing" of files that were on their way
 - [console-key-to-local-user](console-key-to-local-user.md): A local user could take the console's key
 - [console-page-goes-stale-or-leads-nowhere](console-page-goes-stale-or-leads-nowhere.md): A page stopped changing, and a badge or a refusal did not lead to its file
+- [console-replaces-save-that-it-never-showed](console-replaces-save-that-it-never-showed.md): The console replaced a save that it had not shown
 - [copied-database-lands-before-its-journal](copied-database-lands-before-its-journal.md): A database that is copied in can arrive before its log, and lack commits meanwhile
 - [copied-lock-file-guards-closed-drawing](copied-lock-file-guards-closed-drawing.md): A copied lock file guarded a drawing that nobody had open
 - [copied-log-goes-into-another-sites-database](copied-log-goes-into-another-sites-database.md): A log that is copied in goes into another site's database
@@ -184,6 +252,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [damaged-file-holds-up-delivery](damaged-file-holds-up-delivery.md): One damaged file on an old disk kept all of its saves from being delivered
 - [damaged-node-on-full-disk-never-returns](damaged-node-on-full-disk-never-returns.md): A node with damaged metadata and a nearly full disk never catches up
 - [damaged-old-version-blocks-wait-behind-pause](damaged-old-version-blocks-wait-behind-pause.md): A damaged old version blocks `wait` behind a pause
+- [damaged-pruning-note-stops-all-backups](damaged-pruning-note-stops-all-backups.md): A damaged note of pruning failed every later backup
 - [damaged-save-at-primary-blocks-waits](damaged-save-at-primary-blocks-waits.md): A save that is partly damaged at the primary holds up other sites' waits
 - [damaged-unapplied-entry-stops-lone-node](damaged-unapplied-entry-stops-lone-node.md): A bad bit in a recent log entry stops a lone node after a power cut
 - [database-copied-over-another-lands-before-its-log](database-copied-over-another-lands-before-its-log.md): A database that is copied over another can be sent before its log, and lack commits meanwhile
@@ -211,14 +280,19 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [departed-samba-writers-records-go-to-a-copy](departed-samba-writers-records-go-to-a-copy.md): Two Windows programs' records leave their file when both lose their connections
 - [deputy-on-another-node-leaves-no-copy](deputy-on-another-node-leaves-no-copy.md): A stale editor left no copy if other processes took unusual steps of its save
 - [directory-lock-holds-on-one-node](directory-lock-holds-on-one-node.md): Two nodes can hold the lock on one directory
+- [disk-unmounted-during-backup-passes](disk-unmounted-during-backup-passes.md): A backup went on under the bare mount point
 - [disk-without-inodes-raises-no-alarm](disk-without-inodes-raises-no-alarm.md): A disk that has no inodes left raises no alarm
 - [dismissing-renames-locked-copy](dismissing-renames-locked-copy.md): Closing a conflict record gave the file's name to a locked copy
 - [displaced-open-file-is-published-early](displaced-open-file-is-published-early.md): An open file that has merged with another site's is published before its release
 - [dot-dot-leads-to-the-old-parent](dot-dot-leads-to-the-old-parent.md): `..` led to the old parent of a directory that another node had moved
 - [dot-dot-stays-behind-in-merged-directory](dot-dot-stays-behind-in-merged-directory.md): `..` led to the old parent of a directory that had merged with another and then moved
+- [doubted-length-takes-colleagues-save-along](doubted-length-takes-colleagues-save-along.md): A returning Samba client that only sets a file's length takes a colleague's save out of it
+- [dropped-clients-scratch-file-stays](dropped-clients-scratch-file-stays.md): A dropped client's scratch file stayed under a marked name
+- [dropped-copy-gives-old-version-its-date](dropped-copy-gives-old-version-its-date.md): A dropped overwrite gave the old version its date
 - [dropped-draft-stays-on-show](dropped-draft-stays-on-show.md): A restored site could log a save on a version that no log has
 - [dropped-overwrite-leaves-half-a-stream](dropped-overwrite-leaves-half-a-stream.md): A dropped overwrite leaves half a stream
 - [dropped-overwrite-loses-streams](dropped-overwrite-loses-streams.md): An overwrite that is undone has still removed the streams
+- [dropped-record-takes-synced-append-along](dropped-record-takes-synced-append-along.md): A Samba client that goes takes another program's synced append out of the file
 - [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
 - [earlier-release-opens-upgraded-data-and-aborts](earlier-release-opens-upgraded-data-and-aborts.md): 7106f08 opened upgraded data, wrote to it and aborted
 - [earlier-release-passes-backup-it-cannot-read](earlier-release-passes-backup-it-cannot-read.md): An earlier release called a backup sound that it could not read
@@ -232,6 +306,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [editor-that-renumbers-leaves-no-copy](editor-that-renumbers-leaves-no-copy.md): A stale editor that renumbered its sheets replaced another site's version, and left no copy
 - [editor-that-runs-rm-leaves-no-copy](editor-that-runs-rm-leaves-no-copy.md): A stale editor leaves no copy if another process removes the file for it
 - [editor-that-takes-its-backup-back-leaves-no-copy](editor-that-takes-its-backup-back-leaves-no-copy.md): A stale editor that gave up a slow save, and saved later, left no copy
+- [editor-that-verifies-its-save-loses-unseen-version](editor-that-verifies-its-save-loses-unseen-version.md): An editor that read its own save back replaced another site's version unseen
 - [emptied-by-rename-leaves-no-copy](emptied-by-rename-leaves-no-copy.md): A stale script that has an empty file moved into place, and appends, leaves no copy
 - [empty-file-deletes-previewed-copy](empty-file-deletes-previewed-copy.md): Making an empty file in place of a conflict's original deletes the copy that the program had previewed
 - [empty-namesake-hides-deleted-folder](empty-namesake-hides-deleted-folder.md): A restore of a folder succeeded and brought back no file
@@ -251,12 +326,17 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [fchmod-on-old-handle-is-dropped](fchmod-on-old-handle-is-dropped.md): `fchmod` on a file that another site had replaced was dropped
 - [fetch-of-database-shows-nothing](fetch-of-database-shows-nothing.md): `fetch` of a database succeeded and left the old one in sight
 - [fetch-passes-over-old-revision](fetch-passes-over-old-revision.md): `fetch` of an old revision succeeds without fetching the new one
+- [file-deleted-through-samba-returns-without-streams](file-deleted-through-samba-returns-without-streams.md): A file that was deleted through Samba was restored without its streams
 - [file-named-journal-is-passed-over-by-wait](file-named-journal-is-passed-over-by-wait.md): A file called NAME-journal stays aboard, and wait passes over it
 - [file-named-like-index-loses-its-save](file-named-like-index-loses-its-save.md): A file that was only named like a database's index was deleted after a crash
 - [file-renamed-over-forgotten-one-vanishes](file-renamed-over-forgotten-one-vanishes.md): At a restored site, a file that was renamed over another was missing until a third's bytes arrived
+- [first-backup-to-disk-that-nothing-names-is-refused](first-backup-to-disk-that-nothing-names-is-refused.md): A node's first backup went under a bare mount point that fstab did not name
 - [first-query-of-a-log-takes-thirty-rounds](first-query-of-a-log-takes-thirty-rounds.md): On a busy machine the first query of a database in WAL mode took over 10 s
 - [first-slow-save-breaks-off-and-name-stays-empty](first-slow-save-breaks-off-and-name-stays-empty.md): A save that breaks off between its renames leaves another site's edit under the backup's name
+- [flipped-bit-in-index-deletes-packs](flipped-bit-in-index-deletes-packs.md): One flipped bit in the content index had reclaiming delete sound packs
 - [flipped-bit-in-journal-changes-tree](flipped-bit-in-journal-changes-tree.md): One flipped bit in the metadata's journal changed a node's tree in silence
+- [flipped-bit-in-table-list-drops-saves](flipped-bit-in-table-list-drops-saves.md): One flipped bit in the list of tables dropped committed saves
+- [flushed-header-lets-stale-editor-lose-unseen-version](flushed-header-lets-stale-editor-lose-unseen-version.md): A flushed header let a stale editor replace another site's version unseen
 - [folder-with-unsent-work-says-committed](folder-with-unsent-work-says-committed.md): A folder with unsent work was called committed
 - [forged-handshake-test-outlasts-the-greeting-limit](forged-handshake-test-outlasts-the-greeting-limit.md): The test of forged handshakes could take longer than a silent connection may stay open
 - [forgotten-in-one-batch-hides-own-save](forgotten-in-one-batch-hides-own-save.md): A restored site hid its own save until it had fetched it again
@@ -265,6 +345,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [former-primary-cannot-be-revoked](former-primary-cannot-be-revoked.md): The keys of a site that had held the fleet's authority could not be revoked
 - [free-directory-lock-is-refused](free-directory-lock-is-refused.md): `flock -n` can be refused a free directory
 - [fsync-waits-only-for-anothers-release](fsync-waits-only-for-anothers-release.md): An `fsync` waited half a second for a handle that its own program still had mapped
+- [full-backup-disk-cannot-be-pruned](full-backup-disk-cannot-be-pruned.md): A full backup disk could not be pruned
 - [full-disk-drops-drawings-that-another-deleted](full-disk-drops-drawings-that-another-deleted.md): One user could make a site give up another's drawings
 - [full-disk-during-flush-stalls-node](full-disk-during-flush-stalls-node.md): A node applied nothing after its metadata store had met a full disk in a flush
 - [full-disk-fails-a-reader](full-disk-fails-a-reader.md): A reader got the error of another program's mapping
@@ -336,6 +417,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [interrupted-index-rebuild-loses-whole-file](interrupted-index-rebuild-loses-whole-file.md): A stop during a rebuild of the content index cost a damaged file all of its bytes
 - [interrupted-rebuild-cannot-be-run-again](interrupted-rebuild-cannot-be-run-again.md): An interrupted rebuild could not be run again
 - [interrupted-restore-leaves-no-trace-in-console](interrupted-restore-leaves-no-trace-in-console.md): A restore that was broken off left no record and no button
+- [interrupted-truncation-cuts-later-lines](interrupted-truncation-cuts-later-lines.md): An interrupted truncation cuts lines that were written after it
+- [keeping-both-shapefiles-scatters-one](keeping-both-shapefiles-scatters-one.md): Keeping both shapefiles scatters one
 - [keeping-both-takes-database-from-its-log](keeping-both-takes-database-from-its-log.md): Keeping both sides takes a database from its log
 - [keeping-copy-corrupts-open-database](keeping-copy-corrupts-open-database.md): Keeping the copy corrupts an open database
 - [kept-copy-is-saved-over-without-trace](kept-copy-is-saved-over-without-trace.md): The side that was kept in a conflict was saved over without a trace
@@ -379,6 +462,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [lock-file-holder-saves-after-losing-lock](lock-file-holder-saves-after-losing-lock.md): A program that had lost its lock went on saving other files
 - [lock-file-turns-reload-into-conflict](lock-file-turns-reload-into-conflict.md): A job with a lock file leaves a conflict copy of a version that it has read
 - [lock-gives-old-version-the-new-length](lock-gives-old-version-the-new-length.md): After a broken save, a new length and a lock change the old version
+- [lock-in-unit-stops-node-of-last-release](lock-in-unit-stops-node-of-last-release.md): A lock in a unit crashes a node of the last release
 - [lock-keeps-closed-file-open](lock-keeps-closed-file-open.md): A locked file that another site has saved keeps its old rights until the lock ends
 - [lock-ranges-wedge-node](lock-ranges-wedge-node.md): Locking many ranges on a full disk stopped the node
 - [locked-copy-shares-its-inode-with-undone-save](locked-copy-shares-its-inode-with-undone-save.md): A locked conflict copy shared its inode with the version that undid a thief's save
@@ -387,6 +471,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [log-of-two-nodes-never-leaves-its-site](log-of-two-nodes-never-leaves-its-site.md): A log that two nodes kept appending to never left its site
 - [log-rotation-wipes-conflict-copy](log-rotation-wipes-conflict-copy.md): Rotating a log wiped out its conflict copy
 - [log-says-no-changes-beyond-its-reach](log-says-no-changes-beyond-its-reach.md): `log` says that nothing changed in a time that it knows nothing of
+- [lone-nodes-unlock-skips-mapped-pages](lone-nodes-unlock-skips-mapped-pages.md): On a site of one node, an unlock finishes a file without its mapped pages
 - [lone-writers-backup-gets-a-copy](lone-writers-backup-gets-a-copy.md): After a crash, the backup of a file that only one program saves can get a conflict copy
 - [long-backlog-hides-backed-up-file](long-backlog-hides-backed-up-file.md): While hundreds of files are incoming, a site shows neither a file nor the backup that it has become
 - [long-first-turn-uses-up-the-wait](long-first-turn-uses-up-the-wait.md): After one long turn at a database, a program gave up during a second
@@ -394,6 +479,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [lossy-link-is-closed-for-too-many-gaps](lossy-link-is-closed-for-too-many-gaps.md): A fast link that loses a fifth of its packets is closed again and again
 - [lost-lock-refuses-everybodys-saves](lost-lock-refuses-everybodys-saves.md): One program's lost lock failed everybody's saves of that file
 - [lost-new-file-leaves-no-record](lost-new-file-leaves-no-record.md): A new file that was lost with its site left no record
+- [lost-pack-takes-every-sites-commits](lost-pack-takes-every-sites-commits.md): A lost pack takes every site's commits
 - [lost-save-blocks-the-next-save](lost-save-blocks-the-next-save.md): A save that was lost with its disks kept the next one from leaving its site
 - [lost-segment-goes-unnoticed](lost-segment-goes-unnoticed.md): A lone node served without its last saves if the last file of its log was gone
 - [maker-wipes-out-another-nodes-save](maker-wipes-out-another-nodes-save.md): A file's maker wiped out the part that another node had saved
@@ -428,8 +514,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [merging-drops-administrators-attributes](merging-drops-administrators-attributes.md): Merging dropped one side's `trusted.` and `security.` attributes
 - [merging-drops-attributes](merging-drops-attributes.md): Merging equal files or directories dropped one side's extended attributes
 - [merging-large-folders-stalls-sites](merging-large-folders-stalls-sites.md): Merging two large folders stopped all saves
+- [mirror-at-restored-site-keeps-what-source-closed](mirror-at-restored-site-keeps-what-source-closed.md): If the whole site that runs `import --mirror` is put back from old disks, later passes can leave open what the source has closed
+- [mirror-brings-lost-file-back-in-the-open](mirror-brings-lost-file-back-in-the-open.md): A mirror brings a lost file back where the source no longer has it
 - [mirror-closes-another-sites-conflict-copy](mirror-closes-another-sites-conflict-copy.md): A mirror closes another site's conflict copy
 - [mirror-closes-moved-file-that-both-edited](mirror-closes-moved-file-that-both-edited.md): A mirror closes a moved file that both sides have edited
+- [mirror-empties-folder-that-it-says-stays](mirror-empties-folder-that-it-says-stays.md): A mirror emptied a folder that it said would stay
 - [mirror-empties-tree-for-disk-with-lost-and-found](mirror-empties-tree-for-disk-with-lost-and-found.md): A wrong disk with `lost+found` emptied the mirrored tree
 - [mirror-from-old-disk-keeps-what-source-closed](mirror-from-old-disk-keeps-what-source-closed.md): If the node that runs `import --mirror` is put back from an old disk, later passes can leave open what the source has closed
 - [mirror-locks-team-out-of-its-folder](mirror-locks-team-out-of-its-folder.md): A mirror locks a team out of its folder
@@ -439,6 +528,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [mirror-puts-database-beside-anothers-log](mirror-puts-database-beside-anothers-log.md): A mirror put a database beside the log of another
 - [mirror-saves-into-another-sites-conflict-copy](mirror-saves-into-another-sites-conflict-copy.md): A mirror saved into a vessel's conflict copy
 - [mirror-saves-two-files-into-one](mirror-saves-two-files-into-one.md): A mirror saved two of the source's files into one
+- [mirror-takes-dismissed-loss-for-delete](mirror-takes-dismissed-loss-for-delete.md): A mirror takes a lost file whose record is closed for a deleted one
 - [mirror-takes-lost-file-for-deleted](mirror-takes-lost-file-for-deleted.md): A mirror took a file that its site had lost for one that somebody had deleted
 - [missing-fork-leaves-no-version](missing-fork-leaves-no-version.md): If a vessel settles a conflict and is lost before its bytes arrive, no version of the file is shown
 - [mistyped-level-beside-module-silences-errors](mistyped-level-beside-module-silences-errors.md): A mistyped log level still silenced errors beside a module
@@ -461,11 +551,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [new-disks-drop-history](new-disks-drop-history.md): Replacing a fairly full site's disks drops protected versions
 - [new-node-follows-before-it-has-the-files](new-node-follows-before-it-has-the-files.md): A new node was a follower without what was saved during its copy
 - [new-node-forgets-samba-editor](new-node-forgets-samba-editor.md): An editor behind Samba replaced a version that it never saw, through a node that had joined since it read the file
+- [new-shapefile-part-opens-withheld-rows](new-shapefile-part-opens-withheld-rows.md): A new part of a shapefile opens its withheld rows
 - [newcomer-votes-before-it-has-the-bytes](newcomer-votes-before-it-has-the-bytes.md): A new node voted before it had the files
 - [next-editor-replaces-edit-in-backup](next-editor-replaces-edit-in-backup.md): Another site's edit follows a slow editor's backup, and the next editor replaces it there
 - [next-rewrite-undoes-save-whose-duplicate-is-open](next-rewrite-undoes-save-whose-duplicate-is-open.md): A rewrite that was broken off undid the save before it, if a duplicate of that one's descriptor was still open
 - [nfs-listing-beside-moves-fails](nfs-listing-beside-moves-fails.md): Through NFS, listing a folder can fail if a directory in it is moved meanwhile
 - [nfs-listing-moves-working-directory-back](nfs-listing-moves-working-directory-back.md): A listing through NFS made `getcwd` fail in a directory that had just moved
+- [nfs-read-before-write-leaves-no-record](nfs-read-before-write-leaves-no-record.md): A page that an NFS client fetched for its cache counted as reading
 - [nfs-readers-commit-publishes-half-a-rewrite](nfs-readers-commit-publishes-half-a-rewrite.md): Through NFS, a reader's sync sent half of another user's rewrite to other sites
 - [nfs-saves-count-as-roots](nfs-saves-count-as-roots.md): Saves through NFS count as root's, so `restore --by USER` undoes nothing and succeeds
 - [nfs-truncation-counts-as-roots](nfs-truncation-counts-as-roots.md): Emptying a file through NFS counts as root's doing, so `restore --by USER` undoes nothing and succeeds
@@ -517,6 +609,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [open-file-withholds-its-save](open-file-withholds-its-save.md): A close did not reach other sites while a duplicate of its descriptor stayed open
 - [open-folder-refuses-other-nodes-stream](open-folder-refuses-other-nodes-stream.md): An open folder refuses another node's stream
 - [open-log-lost-on-clean-stop](open-log-lost-on-clean-stop.md): A log that stayed open was lost at a clean stop
+- [open-of-emptied-file-counts-as-reading-it](open-of-emptied-file-counts-as-reading-it.md): Opening a file that was being emptied counted as reading it
 - [opened-database-lands-without-its-log](opened-database-lands-without-its-log.md): A database that is opened while its log is on its way lacks commits at other sites until it has crossed again
 - [opened-home-shows-what-was-deleted-in-private](opened-home-shows-what-was-deleted-in-private.md): Opening a home folder showed what had been deleted there in private
 - [opening-a-database-outruns-its-commit](opening-a-database-outruns-its-commit.md): Opening up a database let others read rows that had been deleted
@@ -552,6 +645,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [pause-after-checkpoint-corrupts-database](pause-after-checkpoint-corrupts-database.md): A pause after a checkpoint corrupted a database
 - [pause-below-the-level-fails-rename](pause-below-the-level-fails-rename.md): Below level 5, a pause makes the rename of an open file fail
 - [pause-between-commands-publishes-half](pause-between-commands-publishes-half.md): A pause between a script's commands publishes half its output
+- [pause-drops-commits-of-new-sqlite](pause-drops-commits-of-new-sqlite.md): A pause dropped the commits of a recent SQLite
 - [pause-drops-commits-that-truncate](pause-drops-commits-that-truncate.md): A pause loses unsynced commits of a connection that truncates its journal and never unlocks
 - [pause-drops-confirmed-commits](pause-drops-confirmed-commits.md): A pause loses commits that SQLite has confirmed
 - [pause-drops-exclusive-commits](pause-drops-exclusive-commits.md): A pause lost unsynced commits of a connection that never unlocks
@@ -571,6 +665,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [paused-node-stays-behind-on-busy-site](paused-node-stays-behind-on-busy-site.md): A paused node stayed behind on a busy site
 - [paused-node-undoes-sqlite-commits](paused-node-undoes-sqlite-commits.md): A paused transaction undid another node's commits
 - [paused-save-by-delete-and-create-loses-its-name](paused-save-by-delete-and-create-loses-its-name.md): A save by delete and create that outlasted a pause of its node ended as a conflict copy
+- [pending-delete-strips-newer-versions-streams](pending-delete-strips-newer-versions-streams.md): A delete that waited for a viewer took a newer version's streams
 - [plain-join-supersedes-working-site](plain-join-supersedes-working-site.md): A second join superseded a site that had not yet had a link
 - [plain-rename-passes-for-broken-save](plain-rename-passes-for-broken-save.md): A plain rename leaves a conflict copy under the old name
 - [power-cut-forgets-samba-editor](power-cut-forgets-samba-editor.md): After a lone node's power cut, a stale editor behind Samba leaves no copy
@@ -580,6 +675,10 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [private-work-is-not-moved-out](private-work-is-not-moved-out.md): `restore --at` can move a folder out of a private one, with a new file in it that is still open
 - [program-starts-beside-writer-on-another-node](program-starts-beside-writer-on-another-node.md): A program can be started while another node has its file open for writing
 - [program-that-copies-its-database-sends-live-log](program-that-copies-its-database-sends-live-log.md): A program that copies its own database sends its live log to other sites
+- [prune-deletes-pack-that-newest-backup-needs](prune-deletes-pack-that-newest-backup-needs.md): Pruning deleted a pack that the newest backup needed
+- [prune-frees-nothing-in-locked-bucket](prune-frees-nothing-in-locked-bucket.md): Pruning said that it had freed room which a bucket kept
+- [prune-keeps-only-damaged-backup](prune-keeps-only-damaged-backup.md): Pruning removed the last sound backup
+- [pruning-keeps-only-the-damaged-backup](pruning-keeps-only-the-damaged-backup.md): The nightly pruning kept only a rotten backup
 - [quarantine-merges-two-projects](quarantine-merges-two-projects.md): Two closed projects' folders of one name merge in `Quarantine/`
 - [quota-counts-writes-that-were-thrown-away](quota-counts-writes-that-were-thrown-away.md): A quota counted writes that had been thrown away
 - [quota-refuses-rewrite-at-same-size](quota-refuses-rewrite-at-same-size.md): Over a quota, a rewrite at the same size was refused beside `tail -f`
@@ -588,6 +687,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [reader-at-restored-site-sets-database-back](reader-at-restored-site-sets-database-back.md): A database that a backup had caught took the name from its newer version
 - [reader-on-other-node-empties-samba-stream](reader-on-other-node-empties-samba-stream.md): A reader on another node empties a stream that is being saved
 - [readers-fsync-publishes-half-a-rewrite](readers-fsync-publishes-half-a-rewrite.md): A reader's sync sent half a rewrite to other sites
+- [readers-index-reverts-committed-shapefile](readers-index-reverts-committed-shapefile.md): A reader's index reverts a committed shapefile
 - [readers-unlock-drops-anothers-writes](readers-unlock-drops-anothers-writes.md): On a full disk, a reader's unlock threw another user's writes away
 - [reading-a-link-is-not-seeing-it](reading-a-link-is-not-seeing-it.md): A program that had read a symbolic link still made a conflict by replacing it
 - [reading-database-copy-takes-originals-log](reading-database-copy-takes-originals-log.md): Reading a database's conflict copy takes the original's log
@@ -631,6 +731,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rename-of-reopened-temporary-empties-the-file](rename-of-reopened-temporary-empties-the-file.md): A file from `mktemp` that was renamed over another before its close showed empty at other sites, and stayed so after a crash
 - [rename-through-alias-leaves-old-working-directory](rename-through-alias-leaves-old-working-directory.md): `getcwd` keeps a folder's old name after a rename beneath another spelling
 - [rename-to-backup-hides-earlier-save](rename-to-backup-hides-earlier-save.md): A file that is saved and then renamed to a backup's name is missing until its bytes arrive
+- [rename-to-old-drops-another-sites-chmod](rename-to-old-drops-another-sites-chmod.md): A rename to `.old` drops another site's `chmod`
 - [renamed-copy-leaves-name-missing](renamed-copy-leaves-name-missing.md): If a conflict copy is renamed before the primary has the original's bytes, the original's name is missing until they land
 - [renamed-copys-saves-show-under-originals-name](renamed-copys-saves-show-under-originals-name.md): A renamed copy's saves showed under the original's name
 - [renamed-database-leaves-commits-behind](renamed-database-leaves-commits-behind.md): A database that is renamed while open leaves its commits behind
@@ -672,6 +773,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [resolve-does-not-keep-withheld-version](resolve-does-not-keep-withheld-version.md): A withheld version that one site kept was lost when another kept the copy
 - [resolve-drops-saves-of-open-file](resolve-drops-saves-of-open-file.md): Settling a conflict dropped the saves of a program that had the losing file open
 - [resolve-lingers-into-backup](resolve-lingers-into-backup.md): A `resolve` just before a backup put a deleted version in `Recovered/` after the restore
+- [rest-of-renamed-files-stream-goes-into-the-old](rest-of-renamed-files-stream-goes-into-the-old.md): After a rename, the rest of a broken stream goes into the old one
 - [restart-beside-twins-gives-up-save](restart-beside-twins-gives-up-save.md): While a site runs twice, a restart of another site gives up a save that is under way
 - [restart-forgets-lost-lock](restart-forgets-lost-lock.md): After a restart, a program that had lost its lock could save
 - [restart-forgets-stale-editor](restart-forgets-stale-editor.md): After a restart of its node, an editor overwrote a version that it had not seen
@@ -702,6 +804,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-overwrites-running-program](restore-overwrites-running-program.md): `restore --version` overwrites a program that is running
 - [restore-passes-over-short-lived-file](restore-passes-over-short-lived-file.md): A file that lived for under 2 s is not in the history, and `restore` brings back the one before it
 - [restore-puts-old-log-beside-replaced-database](restore-puts-old-log-beside-replaced-database.md): A restore put an old log beside a database that had been copied over with its date
+- [restore-removes-work-that-it-never-showed](restore-removes-work-that-it-never-showed.md): `restore --at` removed a save that its plan had not shown
 - [restore-replaces-sound-file-from-damaged-bucket](restore-replaces-sound-file-from-damaged-bucket.md): A restore put a version that the bucket had spoilt over a sound file
 - [restore-replaces-sound-file-with-damaged-version](restore-replaces-sound-file-with-damaged-version.md): A restore puts a damaged version in the place of a sound file
 - [restore-silently-leaves-out-colleagues-files](restore-silently-leaves-out-colleagues-files.md): A restore leaves out colleagues' files in silence
@@ -731,6 +834,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-goes-back-to-version-that-record-keeps](restored-site-goes-back-to-version-that-record-keeps.md): A restored site goes back to an older version that a lasting record keeps
 - [restored-site-hides-its-forgotten-save](restored-site-hides-its-forgotten-save.md): A restored site stopped showing its own save until a fork landed
 - [restored-site-honours-used-token](restored-site-honours-used-token.md): A restored site honoured a used token again
+- [restored-site-leaves-empty-copy-of-finished-save](restored-site-leaves-empty-copy-of-finished-save.md): A restored site leaves an empty copy of a save that was finished
 - [restored-site-leaves-needless-copy](restored-site-leaves-needless-copy.md): A restored site that cannot learn of its past repeats a save or a rename
 - [restored-site-moves-drawing-to-its-backup](restored-site-moves-drawing-to-its-backup.md): A site that is restored from the middle of a save moves the committed drawing to its backup's name
 - [restored-site-overrules-unseen-keep](restored-site-overrules-unseen-keep.md): A restored site removed a version that another site had chosen to keep
@@ -740,7 +844,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-repeats-unheard-draft](restored-site-repeats-unheard-draft.md): A restored site that could not learn of its past brought a deleted file back, unnoticed
 - [restored-site-shows-one-version-thrice](restored-site-shows-one-version-thrice.md): A restored site listed a conflict copy that it could not find again
 - [restored-site-waits-for-nothing](restored-site-waits-for-nothing.md): `hawser wait` at a restored site returned while it showed the backup's tree
+- [resumed-overwrite-mixes-old-and-new-stream](resumed-overwrite-mixes-old-and-new-stream.md): A resumed overwrite keeps the old streams, and a write to one mixes both
 - [resumed-samba-rewrite-mixes-two-versions](resumed-samba-rewrite-mixes-two-versions.md): A rewrite that is resumed after a lost connection mixes two versions
+- [resumed-upload-is-added-to-old-version](resumed-upload-is-added-to-old-version.md): A resumed upload was added to the old version
 - [retired-site-confirms-saves](retired-site-confirms-saves.md): A retired site went on confirming saves that reached nobody
 - [retired-sites-bundle-brings-no-missing-save](retired-sites-bundle-brings-no-missing-save.md): A bundle that comes after its vessel's retirement does not bring back a missing save
 - [retired-sites-missing-save-has-no-record](retired-sites-missing-save-has-no-record.md): No record said that a retired site's save was missing
@@ -757,8 +863,10 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [retiring-is-refused-for-versions-site-never-had](retiring-is-refused-for-versions-site-never-had.md): An absent site could not be retired because of versions that it never had
 - [retiring-is-refused-with-nothing-to-lose](retiring-is-refused-with-nothing-to-lose.md): Retiring a lost site is refused although nothing would leave with it
 - [retiring-overlooks-object-lost-from-bucket](retiring-overlooks-object-lost-from-bucket.md): A site retired with the only copy of what the primary's bucket had lost
+- [retiring-passes-over-announced-saves](retiring-passes-over-announced-saves.md): Retiring passes over saves that were only announced
 - [retiring-reads-bucket-chunk-by-chunk](retiring-reads-bucket-chunk-by-chunk.md): A retirement read a bucket one chunk at a time
 - [retiring-takes-word-of-third-sites-bucket](retiring-takes-word-of-third-sites-bucket.md): A retirement takes the word of a third site's bucket
+- [retried-overwrite-over-quota-empties-file](retried-overwrite-over-quota-empties-file.md): A program that tried a refused save again emptied the file
 - [retried-save-leaves-needless-copy](retried-save-leaves-needless-copy.md): A save by delete and create that is tried again after a crash leaves a needless copy
 - [return-to-removed-directory-stalls-saves](return-to-removed-directory-stalls-saves.md): A vessel's return to a removed directory stalled the office's saves
 - [returning-node-bars-recovered-site](returning-node-bars-recovered-site.md): A node that a recovered site never knew stopped it for good
@@ -777,18 +885,23 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rsyncs-delta-passes-for-reading](rsyncs-delta-passes-for-reading.md): `rsync` from another machine replaces another site's version with no copy and no record
 - [running-program-is-overwritten-from-another-node](running-program-is-overwritten-from-another-node.md): A running program could be written over from another node
 - [running-program-is-overwritten](running-program-is-overwritten.md): A program that was running from the mount could be written over
+- [sailed-vessel-hides-offices-drawing](sailed-vessel-hides-offices-drawing.md): A vessel that has sailed hides an office's drawing
 - [samba-client-that-leaves-loses-unlocked-records](samba-client-that-leaves-loses-unlocked-records.md): Records that a Windows program has unlocked leave the file when its connection drops
 - [samba-close-behind-read-undoes-save](samba-close-behind-read-undoes-save.md): A Samba close behind a read undoes the save
 - [samba-delete-is-refused-only-at-close](samba-delete-is-refused-only-at-close.md): A delete through a second node's Samba seems to work, and leaves the file
 - [samba-delete-of-renumbered-name-does-nothing](samba-delete-of-renumbered-name-does-nothing.md): A delete through Samba does nothing while the name's earlier holder is open
+- [samba-delete-strips-another-files-streams](samba-delete-strips-another-files-streams.md): A delete through Samba took another file's streams
+- [samba-delete-strips-streams-of-file-that-stays](samba-delete-strips-streams-of-file-that-stays.md): A delete that was undone had still taken the streams
 - [samba-does-not-find-other-unicode-form](samba-does-not-find-other-unicode-form.md): A search through Samba misses a name in another Unicode form
 - [samba-handle-follows-rename-on-the-mount](samba-handle-follows-rename-on-the-mount.md): A rename on the mount made the node forget what a Samba client had open
 - [samba-hides-valid-name](samba-hides-valid-name.md): Samba left out a name with a private-use character
+- [samba-log-line-covers-saved-append](samba-log-line-covers-saved-append.md): A Windows program's line covered a job's saved line
 - [samba-misses-file-as-version-arrives](samba-misses-file-as-version-arrives.md): Samba said that a file did not exist just as another site's version of it arrived
 - [samba-old-connection-undoes-later-save](samba-old-connection-undoes-later-save.md): An old Samba connection undoes a later save
 - [samba-old-handle-renames-and-deletes-newer-version](samba-old-handle-renames-and-deletes-newer-version.md): A Samba client that renames and deletes by an old handle removes a newer version
 - [samba-on-two-nodes-replaces-save](samba-on-two-nodes-replaces-save.md): Clients of two nodes' Samba servers both wrote a file that each had to itself
 - [samba-open-without-bytes-keeps-no-node-out](samba-open-without-bytes-keeps-no-node-out.md): A Samba handle for deleting, or for a stream, keeps no other node out
+- [samba-overwrite-strips-streams-of-unseen-version](samba-overwrite-strips-streams-of-unseen-version.md): An overwrite through Samba took the streams of a version that it had not seen
 - [samba-pending-delete-after-renumbering-on-the-mount](samba-pending-delete-after-renumbering-on-the-mount.md): A pending delete through Samba removed a drawing that was renumbered on the same node
 - [samba-pending-delete-behind-attribute-handle](samba-pending-delete-behind-attribute-handle.md): A pending delete behind a handle for attributes removed a newer version
 - [samba-pending-delete-removes-newer-version](samba-pending-delete-removes-newer-version.md): Samba's pending delete removed a version that had arrived since
@@ -799,16 +912,23 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [samba-reconnect-forgets-stale-editor](samba-reconnect-forgets-stale-editor.md): An editor behind Samba replaced a version that it never saw, if its connection had ended meanwhile
 - [samba-rename-forgets-open-file](samba-rename-forgets-open-file.md): A rename through Samba made the node forget that a client had the file open
 - [samba-rename-moves-another-file](samba-rename-moves-another-file.md): A rename through Samba moves another file
+- [samba-rename-replaces-file-saved-meanwhile](samba-rename-replaces-file-saved-meanwhile.md): A rename through Samba replaced a file that was made meanwhile
+- [samba-rest-mixes-after-half-is-read-at-next-node](samba-rest-mixes-after-half-is-read-at-next-node.md): The rest of a save went into the old version, after its client had read the half at another node
 - [samba-save-after-lost-connection-gets-the-halfs-bytes](samba-save-after-lost-connection-gets-the-halfs-bytes.md): A Samba client's next save gets the bytes of the half that it had abandoned
 - [samba-save-is-refused-only-at-close](samba-save-is-refused-only-at-close.md): If a site's other nodes were full, Samba refused a save only at its close, which Windows programs never hear of
 - [samba-second-open-hides-conflict](samba-second-open-hides-conflict.md): Through Samba, a second open hid that the client had not seen a version
+- [samba-stream-handle-covers-another-sites-save](samba-stream-handle-covers-another-sites-save.md): A write through an open stream covered another site's save
 - [samba-stream-saved-through-old-handle-is-dropped](samba-stream-saved-through-old-handle-is-dropped.md): A stream that is saved after a new version has arrived is dropped
 - [samba-tree-connect-forgets-open-files](samba-tree-connect-forgets-open-files.md): A second connection to the share made the node forget what a client had open
+- [samba-two-renames-take-one-name](samba-two-renames-take-one-name.md): Two renames through Samba both took one free name
+- [samba-write-lands-at-the-files-end](samba-write-lands-at-the-files-end.md): A Samba client's next block went to the file's end
 - [samba-write-lands-on-its-own-earlier-write](samba-write-lands-on-its-own-earlier-write.md): A Samba client's write lands on its own earlier write
+- [samba-writes-land-at-the-wrong-offset](samba-writes-land-at-the-wrong-offset.md): A part of an upload in three parts was nowhere
 - [same-mode-again-splits-groups-folder](same-mode-again-splits-groups-folder.md): Giving a group's merged folder the mode that it has already splits it in two
 - [save-after-pause-leaves-old-version](save-after-pause-leaves-old-version.md): After a node's pause, a finished rewrite left the old version under the name
 - [save-is-backdated](save-is-backdated.md): A save was dated before a backup that had taken the old bytes
 - [save-repeated-after-failed-sync-is-lost](save-repeated-after-failed-sync-is-lost.md): A save that was repeated after a failed sync was confirmed, and never reached the disk
+- [save-that-replaces-a-lost-one-does-not-arrive](save-that-replaces-a-lost-one-does-not-arrive.md): A save that replaces a lost one does not arrive
 - [save-under-absent-vessels-version-never-commits](save-under-absent-vessels-version-never-commits.md): A save stays tentative, and `wait` hangs, while only an absent vessel has the bytes of the next version
 - [save-under-other-spelling-undoes-move](save-under-other-spelling-undoes-move.md): A save under another spelling undoes another site's move
 - [save-with-new-group-loses-set-id-bit](save-with-new-group-loses-set-id-bit.md): A save that also changed the group lost the set-id bit
@@ -816,11 +936,14 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [saved-copy-takes-originals-name](saved-copy-takes-originals-name.md): A file that was saved under the name of a conflict copy which had just been renamed took the original's name
 - [saves-to-displaced-file-vanish](saves-to-displaced-file-vanish.md): Saves to a file that had become a conflict copy went nowhere
 - [saves-to-open-log-never-reach-history](saves-to-open-log-never-reach-history.md): Lines saved to a file that a job holds open never reach the history, so a delete loses them
+- [saving-one-part-takes-shapefiles-commit-back](saving-one-part-takes-shapefiles-commit-back.md): Saving one part takes a shapefile's commit back
+- [saving-shapefiles-index-opens-withheld-table](saving-shapefiles-index-opens-withheld-table.md): Saving a shapefile's index opens its withheld table
 - [scratch-drawings-raise-destruction](scratch-drawings-raise-destruction.md): Hundreds of short-lived scratch drawings raise a false `destruction` alarm
 - [script-with-mktemp-leaves-no-copy](script-with-mktemp-leaves-no-copy.md): A stale script left no copy if `mktemp` had created the file that it wrote
 - [second-git-gc-takes-vessels-own-commits](second-git-gc-takes-vessels-own-commits.md): After a second `git gc` ashore, a vessel's repository has no commits until the second pack has arrived
 - [second-lone-disk-runs-as-twin](second-lone-disk-runs-as-twin.md): A disk from a site's second time with one node ran as a twin
 - [second-node-founds-twin-site-and-deletes-saves](second-node-founds-twin-site-and-deletes-saves.md): A second node founded its site again, and had unsent saves deleted
+- [second-refused-overwrite-empties-file](second-refused-overwrite-empties-file.md): Two refused overwrites left a committed file empty at every site
 - [second-renumbering-makes-needless-copy](second-renumbering-makes-needless-copy.md): A second renumbering beside an editor that made the first leaves a needless copy
 - [second-retirement-drops-first-sites-history](second-retirement-drops-first-sites-history.md): A second retirement dropped the history that the first had relied on
 - [second-settling-discards-unlisted-save](second-settling-discards-unlisted-save.md): Settling a second conflict discards a save that was never listed
@@ -840,6 +963,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [setfacl-undoes-another-sites-chmod](setfacl-undoes-another-sites-chmod.md): `setfacl` at one site undoes another site's `chmod`, and opens the folder
 - [settling-by-hand-loses-both-versions](settling-by-hand-loses-both-versions.md): One site deleted the copy, another the original, and both were gone
 - [settling-by-path-discards-unlisted-save](settling-by-path-discards-unlisted-save.md): Settling a conflict discarded a save that had never been shown
+- [shapefiles-index-brings-cleaned-secret-back](shapefiles-index-brings-cleaned-secret-back.md): A shapefile's index brings a cleaned secret back
+- [shapefiles-index-undoes-committed-edit](shapefiles-index-undoes-committed-edit.md): A shapefile's index undoes a committed edit
 - [shared-lock-waiters-stall-site](shared-lock-waiters-stall-site.md): A thousand waiters for a shared lock stall every save at the site
 - [shared-stall-changes-leader](shared-stall-changes-leader.md): A stall of the storage that all nodes share could change the leader
 - [shield-that-is-taken-back-stops-links](shield-that-is-taken-back-stops-links.md): A shield that was taken back kept sites talking for ever
@@ -876,6 +1001,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [slow-stale-editor-leaves-no-copy](slow-stale-editor-leaves-no-copy.md): A stale editor that is slow between its renames leaves the unseen version only in its backup
 - [slow-sweep-refuses-save](slow-sweep-refuses-save.md): A full disk refused a save while room was on its way back
 - [slow-transaction-is-refused-on-full-site](slow-transaction-is-refused-on-full-site.md): On a full site, a slow transaction was refused where a quick one was kept
+- [small-save-waits-for-version-that-it-replaced](small-save-waits-for-version-that-it-replaced.md): A small save waits until the large version that it replaced has crossed the link
 - [smb-big-directory](smb-big-directory.md): A folder of 100,000 files cannot be listed through Samba
 - [sound-mount-is-called-unmounted](sound-mount-is-called-unmounted.md): A working mount was called unmounted
 - [sparse-file-stops-rescue](sparse-file-stops-rescue.md): A sparse file filled the disk that a rescue wrote to
@@ -883,11 +1009,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [sqlite-journal-reader-undoes-commits](sqlite-journal-reader-undoes-commits.md): A `SELECT` at another site rolled a committed transaction back
 - [sqlite-retries-outlast-their-timeout](sqlite-retries-outlast-their-timeout.md): On a busy machine an SQLite statement with a timeout of 1 s waited for over 10 s
 - [sqlite-wal-reader-loses-commits](sqlite-wal-reader-loses-commits.md): A `SELECT` at another site lost half of a database's commits
+- [staged-stream-is-called-committed](staged-stream-is-called-committed.md): Status calls a file committed while its stream is being overwritten
 - [staged-write-wipes-later-save](staged-write-wipes-later-save.md): A staged write or hole punch wipes another node's later save
 - [stale-access-list-lets-user-in](stale-access-list-lets-user-in.md): Another node honoured a withdrawn access list
 - [stale-editor-behind-changed-link-leaves-no-copy](stale-editor-behind-changed-link-leaves-no-copy.md): A stale editor left no copy if a symbolic link in its path had changed
 - [stale-editor-in-replaced-directory-leaves-no-copy](stale-editor-in-replaced-directory-leaves-no-copy.md): A stale editor left no copy if its file's directory had been replaced
 - [stale-editor-missed](stale-editor-missed.md): An editor that only opened the new version overwrote it with no copy
+- [stale-editor-mixes-shapefile](stale-editor-mixes-shapefile.md): A stale editor mixes a shapefile
 - [stale-editor-moves-unseen-version-away](stale-editor-moves-unseen-version-away.md): A slow stale editor left no copy if it kept its backup in another directory, under the file's own name
 - [stale-editor-of-a-directory-leaves-no-copy](stale-editor-of-a-directory-leaves-no-copy.md): A stale editor whose document is a directory left no copy of a part that it had not seen
 - [stale-editor-of-large-directory-leaves-no-copy](stale-editor-of-large-directory-leaves-no-copy.md): Replacing a directory leaves copies of only 1,024 unread files
@@ -895,6 +1023,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [stale-editor-replaces-patched-version](stale-editor-replaces-patched-version.md): A stale editor replaced another site's work, once its own site had saved on top of that
 - [stale-editors-next-save-copies-its-backup](stale-editors-next-save-copies-its-backup.md): A stale editor's second save makes a needless copy of its backup
 - [stale-listing-makes-node-disown-its-bucket](stale-listing-makes-node-disown-its-bucket.md): A stale listing stopped a node from freeing room in its bucket
+- [stale-overwrite-strips-unseen-versions-streams](stale-overwrite-strips-unseen-versions-streams.md): A stale client's overwrite left a copy without streams
 - [stale-save-becomes-the-copy](stale-save-becomes-the-copy.md): A stale editor's save becomes the copy, where it should take the name
 - [stale-unfinished-rewrite-keeps-name](stale-unfinished-rewrite-keeps-name.md): A stale editor's unfinished rewrite kept the name, and the whole version became the copy
 - [stand-in-takes-vacated-name](stand-in-takes-vacated-name.md): Another site's temporary file could take a name between the steps of a save
@@ -913,6 +1042,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [stranger-fills-log](stranger-fills-log.md): A stranger could fill a node's log
 - [strayed-copy-takes-over-a-draft](strayed-copy-takes-over-a-draft.md): The copy of a strayed edit made its author the one who had deleted it
 - [strayed-edit-loses-its-trail](strayed-edit-loses-its-trail.md): An edit that has followed a script's rename could still be deleted without a copy
+- [stream-closed-after-rename-refuses-later-writes](stream-closed-after-rename-refuses-later-writes.md): A stream that is closed after its file was renamed refuses later writes under the old name
+- [stream-saved-beside-second-handle-is-lost](stream-saved-beside-second-handle-is-lost.md): A stream's flush and close save nothing while its workstation has a newer handle on it
 - [streams-copy-empties-another-stream](streams-copy-empties-another-stream.md): A stream's conflict copy takes the room that another stream's save needs
 - [superseded-backup-brings-deleted-file-back](superseded-backup-brings-deleted-file-back.md): A superseded backup delivered a file that had since been deleted
 - [superseded-backup-repeats-its-saves](superseded-backup-repeats-its-saves.md): A superseded backup delivered saves that the fleet had long had
@@ -945,6 +1076,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-nfs-users-commits-finish-nothing](two-nfs-users-commits-finish-nothing.md): Through NFS, a file that two users had both synced stayed at its site
 - [two-nodes-write-database-that-became-a-copy](two-nodes-write-database-that-became-a-copy.md): Two nodes lost each other's commits in a database that had become a conflict copy
 - [two-old-disks-outvote-a-later-node](two-old-disks-outvote-a-later-node.md): Two old disks outvoted a node that had joined later
+- [two-releases-give-a-file-different-modes](two-releases-give-a-file-different-modes.md): Sites of two releases give one file different modes
 - [two-sites-set-one-attribute](two-sites-set-one-attribute.md): Two sites set one attribute or stream, and one value was dropped
 - [two-users-pushes-break-repository](two-users-pushes-break-repository.md): Two users' pushes at two sites broke a shared git repository
 - [unknown-name-listens-on-all-addresses](unknown-name-listens-on-all-addresses.md): A node whose name is unknown, or means loopback, listens on all addresses
@@ -959,18 +1091,22 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unread-delete-puts-copy-back](unread-delete-puts-copy-back.md): A conflict copy that was deleted unread was back at once
 - [unread-is-empty-below-unlistable-folder](unread-is-empty-below-unlistable-folder.md): `unread` is empty beneath a folder that cannot be listed
 - [unread-work-vanishes-behind-later-files](unread-work-vanishes-behind-later-files.md): Unread work vanishes once a hundred later files have had its name
+- [unreadable-journal-sector-stops-lone-node](unreadable-journal-sector-stops-lone-node.md): An unreadable sector in the journal kept a lone node from starting
 - [unreadable-sector-stops-backup-restore](unreadable-sector-stops-backup-restore.md): One unreadable sector made a whole backup useless
 - [unsaved-file-takes-young-files-name](unsaved-file-takes-young-files-name.md): On a full disk, a file whose bytes could not be saved took the name of one that had just been made and deleted
 - [unseen-copy-takes-another-copys-name](unseen-copy-takes-another-copys-name.md): The copy of an unseen version took the name of another copy
 - [unseen-delete-misnames-and-hides-copy](unseen-delete-misnames-and-hides-copy.md): Deleting an unseen save makes a misnamed copy, which its author does not see for a while
 - [unseen-version-comes-back-to-its-owner](unseen-version-comes-back-to-its-owner.md): The copy of an unseen version showed its owner bytes that were withheld from him
 - [unwinding-work-is-stopped-under-load](unwinding-work-is-stopped-under-load.md): Contained work that was unwinding lost its thread on a loaded machine
+- [upgraded-site-writes-copied-log-into-anothers-database](upgraded-site-writes-copied-log-into-anothers-database.md): At level 5, a copied log is written into another site's database
 - [verify-hangs-when-bucket-goes-down](verify-hangs-when-bucket-goes-down.md): `verify` hangs if it is the first to meet a bucket's outage
 - [verify-into-head-exits-0-on-damage](verify-into-head-exits-0-on-damage.md): `hawser verify | head` exited 0 over damaged files
+- [verify-passes-damaged-journal](verify-passes-damaged-journal.md): `verify` passed a damaged journal, and the node never started again
 - [verify-passes-damaged-metadata](verify-passes-damaged-metadata.md): `verify` passes damage to the metadata's list of tables
 - [verify-passes-deleted-packs](verify-passes-deleted-packs.md): `verify` passes packs that have been deleted under a running node
 - [verify-passes-node-that-cannot-start](verify-passes-node-that-cannot-start.md): `verify` passes a damaged `identity`, without which the node cannot start
 - [verify-reads-the-cache-not-the-disk](verify-reads-the-cache-not-the-disk.md): `verify` reads what the kernel has cached, and so passes a bad sector
+- [vessels-next-save-hides-offices-unit](vessels-next-save-hides-offices-unit.md): A vessel's next save hides an office's work in a unit
 - [void-newcomer-takes-the-name](void-newcomer-takes-the-name.md): What a revoked site makes anew can take the name of a file that it has deleted
 - [void-save-takes-the-name](void-save-takes-the-name.md): A thief's database took the name of the firm's own
 - [wait-after-restore-in-place-returns-early](wait-after-restore-in-place-returns-early.md): After a restore in place, `hawser wait` returns while a committed file has no bytes
@@ -980,6 +1116,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [wait-for-office-waits-for-absent-vessel](wait-for-office-waits-for-absent-vessel.md): A wait for an office waited for a vessel at sea
 - [wait-passes-over-files-under-mount](wait-passes-over-files-under-mount.md): `wait` succeeds while the mount hides saved files
 - [wait-passes-over-missing-versions](wait-passes-over-missing-versions.md): `wait` succeeded although a version was missing, and `import` was silent on links and flags
+- [wait-passes-over-save-whose-delete-is-held](wait-passes-over-save-whose-delete-is-held.md): `wait` passes over a save whose delete is held
 - [wait-passes-over-unreadable-file](wait-passes-over-unreadable-file.md): `wait` succeeds while a file is known to be unreadable
 - [wait-requests-stall-node](wait-requests-stall-node.md): One user's `wait` requests stalled a node
 - [wait-skips-files-of-retired-site](wait-skips-files-of-retired-site.md): `hawser wait` did not wait for the files of a retired site
@@ -990,6 +1127,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [write-in-place-is-appended](write-in-place-is-appended.md): `RWF_NOAPPEND` appended
 - [write-through-link-makes-needless-copy](write-through-link-makes-needless-copy.md): Writing through a symbolic link made a needless copy
 - [write-through-own-link-makes-needless-copy](write-through-own-link-makes-needless-copy.md): Writing through a link that the program has made leaves a needless copy
+- [write-through-stream-is-lost](write-through-stream-is-lost.md): A write-through to an overwritten stream is only in memory
 - [wrong-size-lands-unreadable-version](wrong-size-lands-unreadable-version.md): A site took a version whose size was not that of its bytes
 - [xattr-create-succeeds-twice](xattr-create-succeeds-twice.md): `XATTR_CREATE` succeeded on two nodes
 - [yielding-threads-stall-node](yielding-threads-stall-node.md): On a busy machine a node did nothing for up to ten seconds

@@ -1,5 +1,5 @@
 # A mirror brings a lost file back where the source no longer has it
-Status: open
+Status: fixed in 0.3.0, whose script holds. What follows is from when it was open
 
 **Found by** an independent test of the operator's tools.
 **Promise.** P36; moving-in.md: "Each pass brings over the edits, renames, deletes and rights", and `--compare` "exits 0 only if a pass has nothing left to do".

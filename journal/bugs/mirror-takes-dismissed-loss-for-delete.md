@@ -1,5 +1,5 @@
 # A mirror takes a lost file whose record is closed for a deleted one
-Status: open
+Status: fixed in 0.3.0, whose script holds. What follows is from when it was open
 
 **Found by** an independent test of the operator's tools.
 **Promise.** P36, P138; moving-in.md: `--compare` "exits 0 only if a pass has nothing left to do". fleet.md: a missing version "is never given up", also once its record is closed.

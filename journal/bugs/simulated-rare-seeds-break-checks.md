@@ -17,5 +17,7 @@ Status: open
 | `Reference` | Equal parts of a shapefile show as one where the reference has two, after a restore. **A regression**, from layers | 9007201068490734 |
 | `Reference` | A site shows another version or name | 3299274884427, 1125900646845583 |
 | `Posix` | An append to a name that two sites have filled differs from the model | 2251800553685496 |
+| `LateBytes` | A delete at the name of a locked file's log is not held, if its marked folder is removed in the same batch. The reference has only lately begun to demand such waits | 9007199254744231 |
+| Several | 9 of [the 17 that failed at a7fbd9a3](../simulated-at-a7fbd9a3.txt) still do. The other 8 pass, by which change is not known, and are kept as histories | 8100000994, 8100003067, 8100004580, 8100004028, 8100004720, 8100006701, 8100007878, 8100012988, 8100013396 |
 
 **Test.** `tests/defects/simulated/simulated-rare-seeds-break-checks.sh`, which is expected to fail. It stops at the first history that does.

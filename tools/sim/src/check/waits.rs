@@ -1,17 +1,17 @@
 //! Which entries wait for a lock.
 //!
-//! One that [meets a lock](meets_lock) must. The design leaves a site free in two cases: it may go on waiting for a locked file that has been
-//! renamed since, and for a database whose log has been left behind. Only there does the site's word count, within the bounds of [`LockWaits`].
+//! One that [meets a lock](meets_lock) must. A site may wait for more: for a locked file that has been renamed since, for a database
+//! whose log has been left behind, or in a folder that has only just been marked. There its word counts, within the bounds of [`LockWaits`].
 
 use std::collections::BTreeSet;
 
 use hawser_model::{Action, Entry, EntryId, Name, Place, UNIT_XATTR};
-use hawser_tree::{Ino, View};
+use hawser_tree::{DraftInfo, Ino, View};
 
 use crate::reference::database_of;
 use crate::shown::{Node, Tree};
 
-/// Whether an entry must wait: it changes something in a unit, at the name of one of the `locked` files or of that one's log.
+/// Whether an entry must wait: it changes something at the name of one of the [`locked` files of units](locks_in_units), or of that one's log.
 pub fn meets_lock(shown: &Tree, locked: &[Ino], entry: &Entry) -> bool {
     let does =
         |id, is_it: fn(&Action) -> bool| entry.ops.iter().any(|op| op.seen.object == id && is_it(&op.action));
@@ -34,18 +34,23 @@ pub fn meets_lock(shown: &Tree, locked: &[Ino], entry: &Entry) -> bool {
         let mut names = [Some(place.name.clone()), database_of(&place.name)].into_iter().flatten();
         lock.parent == place.parent && names.any(|name| shown.rules.same(&name, &lock.name))
     };
-    let mut locks =
-        locked.iter().filter_map(|ino| shown.node(*ino)).filter(|node| is_in_marked_folder(shown, node));
+    let mut locks = locked.iter().filter_map(|ino| shown.node(*ino));
     locks.any(|lock| places.iter().any(|place| is_over(&lock.item.place, place)))
 }
 
-fn is_in_marked_folder(shown: &Tree, file: &Node) -> bool {
-    let folder_of = |node: &Node| shown.node(node.at.as_ref()?.dir);
-    std::iter::successors(folder_of(file), |it| folder_of(it)).any(|it| {
-        it.members.len() == 1
-            && (it.item.attrs.xattrs.contains_key(UNIT_XATTR)
-                || it.item.place.name.as_bytes().ends_with(b".git"))
-    })
+/// Those of the `locked` files that lie in a unit in both `trees`, before a command and after it. A mark counts once it is in the log,
+/// so not while its folder is in one of the `drafts`, nor for the entries that arrive ahead of it.
+pub fn locks_in_units(locked: &[Ino], trees: [&Tree; 2], drafts: &[DraftInfo]) -> Vec<Ino> {
+    let is_unit = |Node { item, members, .. }: &Node| {
+        members.len() == 1
+            && drafts.iter().all(|draft| !draft.objects.contains(&item.seen.object))
+            && (item.attrs.xattrs.contains_key(UNIT_XATTR) || item.place.name.as_bytes().ends_with(b".git"))
+    };
+    let lies_in_unit = |tree: &Tree, file: Ino| {
+        let folder_of = |node: &Node| tree.node(node.at.as_ref()?.dir);
+        std::iter::successors(tree.node(file).and_then(folder_of), |it| folder_of(it)).any(is_unit)
+    };
+    locked.iter().copied().filter(|file| trees.iter().all(|tree| lies_in_unit(tree, *file))).collect()
 }
 
 /// The held entries that have met a lock, each with the locked file. That may be renamed afterwards.

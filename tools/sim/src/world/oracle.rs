@@ -48,7 +48,7 @@ impl World {
         let tree = resealed.as_ref().unwrap_or(&site.shown);
         let mut waiting = Cow::Borrowed(&site.disk.waiting);
         if !forks.is_empty() || awaits_lock {
-            waiting = Cow::Owned(self.still_waiting(index, &view, &here, &[]));
+            waiting = Cow::Owned(self.still_waiting(index, &view, &here, [&[], &[]]));
         }
         let (reference, expected, withdrawals) = self.reference(&rows, &site.disk, &here, &waiting);
         replica::equals_reference(&view, tree, &expected)?;
@@ -137,14 +137,19 @@ impl World {
 
     /// Works out which of a site's entries must wait for bytes, now that some have `arrived`, and checks that just those do.
     /// Returns those that have been admitted.
-    pub(super) fn watch_arrivals(&mut self, index: SiteIndex, arrived: &[Entry]) -> Checked<Vec<Entry>> {
+    pub(super) fn watch_arrivals(
+        &mut self,
+        index: SiteIndex,
+        arrived: &[Entry],
+        in_units: &[Ino],
+    ) -> Checked<Vec<Entry>> {
         let origin = self.view(index).origin();
         self.sites[index]
             .disk
             .waiting
             .extend(arrived.iter().map(|entry| entry.id).filter(|id| id.origin != origin));
         let Disk { here, locked, .. } = &self.sites[index].disk;
-        let still = self.still_waiting(index, &self.view(index), here, locked);
+        let still = self.still_waiting(index, &self.view(index), here, [locked, in_units]);
         let Site { disk, shown, .. } = &mut self.sites[index];
         let held = Vec::from_iter(still.iter().map(|id| self.archive.entry(*id)));
         disk.lock_waits = disk.lock_waits.next(&View::new(&disk.rows), shown, &held);
@@ -194,7 +199,7 @@ impl World {
         index: SiteIndex,
         view: &View,
         here: &HashSet<Seen>,
-        locked: &[Ino],
+        [locked, in_units]: [&[Ino]; 2],
     ) -> BTreeSet<EntryId> {
         let Site { disk, shown, .. } = &self.sites[index];
         if disk.waiting.is_empty() {
@@ -207,7 +212,7 @@ impl World {
         let is_left = view.totals().left_databases + view.totals().overdue_looks > 0;
         let may_hold = view.level() >= Level::WAITS_FOR_LOCKS;
         let awaits_lock = |entry: &Entry| {
-            may_hold && meets_lock(shown, locked, entry)
+            may_hold && meets_lock(shown, in_units, entry)
                 || disk
                     .lock_waits
                     .lock_of(view, shown, entry, &waiting)

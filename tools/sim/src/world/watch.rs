@@ -11,6 +11,7 @@ use super::site::Site;
 use super::users::node_of;
 use crate::check::called::Called;
 use crate::check::logs::version_made;
+use crate::check::waits::locks_in_units;
 use crate::check::{Checked, Promise, ensure, events, locks, posix};
 use crate::history::{SiteIndex, User};
 use crate::metered::Metered;
@@ -247,7 +248,9 @@ impl World {
             self.sites[index].disk.waiting.clear();
             Vec::new()
         } else {
-            self.watch_arrivals(index, &gained)?
+            let (site, drafts) = (&self.sites[index], [&drafts[..], &left].concat());
+            let in_units = locks_in_units(&site.disk.locked, [&before, &site.shown], &drafts);
+            self.watch_arrivals(index, &gained, &in_units)?
         };
 
         let saved =
