@@ -83,3 +83,14 @@ Three stories showed in a partial run at a load of 300 to 700, and held in the w
 `merging-large-folders-stalls-sites` judges a wait. `removal-after-full-disk-drops-history` races: it must cut a node off in the 0.8 s before that becomes a voter again. [That race is mended](test-changes.md#three-chance-failures).
 
 `make release-check` and `make demo` passed at e462ffc9, in that fresh clone.
+
+## The two chance failures, played again
+
+| Test | After its mend |
+|---|---|
+| `deleting_frees_a_full_primary_while_a_vessel_is_away`, [mended](bugs/closed-piece-keeps-its-room.md) | 200 runs of 200 passed, five at a time on four cores, at loads of 100 to 230 |
+| The short seeds, [mended](bugs/restored-site-leaves-empty-copy-of-finished-save.md), with the strict check | Seed 1 was played six times, and seeds 2 and 3 three times each, at such loads. Nine of those twelve broke `NoWaiting`, and none broke anything else. That is too few to prove the mend, which rests on its story |
+
+**`NoWaiting` on a crowded machine is not mended.** Each accusation that was read was of an SQLite call with a rollback journal, and the longest wait of a run was up to three times the limit.
+In two such runs a plain save took 0.4 to 0.7 s in the median, and a commit 0.6 to 1.5 s, but a tenth of the commits took over 7 s. Some ended with `SQLITE_BUSY` after 13 s, though their timeout is 1 s.
+A guess, which was not tested: SQLite counts only its own sleeps against that timeout, and so tries about 18 times. Each try takes and gives up locks, in rounds of the site log. Tries that need no round would then cut the tail.
