@@ -946,3 +946,10 @@ The reader found these faults in the runner, and mended them:
 | `nothing_finishes_writes_that_are_in_doubt` (`file_state/tests/doubt.rs`) | It demanded that a doubted length is set aside even after another handle has written and synced. That takes the other's save from the name (`doubted-length-takes-colleagues-save-along`). The other now writes before the doubt, or not at all. A new test demands the opposite for a later write. **For that case the demand is reversed:** the new length stays, as in 0.3.0 | None yet |
 | The checker's `WholeVersions`, for the copy that a busy backup leaves | The excuse for an empty copy is gone, so the check is again that of a7fbd9a3. Its test now demands the accusation in all three cases. [The product is mended](bugs/restored-site-leaves-empty-copy-of-finished-save.md) | Only stricter, by a tester. The check does not differ from that of a7fbd9a3 |
 | `removal-after-full-disk-drops-history`, `removing-a-silent-node-drops-history` | Each had to cut a node off in the 0.8 s between `recover` and its getting its vote back. With a `sleep 5` there the first always failed, since two voters with one cut off have no majority. That node's log is now made immutable just before `recover`, so it cannot become a voter. With the same `sleep` it holds. The cut and all verdicts are unchanged | Accepted, by a tester. The flag reaches only the log, so the node still has the only copy, and the refusal must still count that one version |
+
+## Two more verdicts
+
+| Test | Verdict |
+|---|---|
+| `unfit-machine-is-served`, which had saved beneath its mount | Accepted, by a tester |
+| The reference's `is_committed_at`, for carried versions | Accepted, by a tester. It is looser only as far as `saving-one-part-takes-shapefiles-commit-back` demands, and the check on bytes is unchanged |

@@ -63,7 +63,7 @@ pub(crate) enum Command {
     Wait(Wait),
     /// Load a directory, or a tar stream, into the tree
     ///
-    /// It never replaces a file. If it is interrupted, run it again: what is there already is skipped.
+    /// Without --mirror it never replaces a file. If it is interrupted, run it again: what is there already is skipped.
     Import(Import),
     /// Print the address that opens the web console, with its credential
     Console(Running),
