@@ -35,8 +35,8 @@ impl Directory {
             opened => {
                 let descriptor = opened.map_err(at(&name))?;
                 let root = PathBuf::from(format!("/proc/self/fd/{}", descriptor.as_raw_fd()));
-                // Without `/proc`, every object would seem to be missing.
-                root.metadata().map_err(at(&root))?;
+                // Without `/proc`, as on a rescue system, the descriptor still keeps the disk busy.
+                let root = if root.exists() { root } else { name.clone() };
                 Ok(Self { name, root, _descriptor: descriptor })
             }
         }

@@ -60,6 +60,8 @@ pub struct FileState {
     saved_since: Option<Instant>,
     /// The latest close, until it is known not to have been the last.
     closed_at: Option<Instant>,
+    /// The latest write has emptied the file.
+    is_just_emptied: bool,
 }
 
 impl FileState {
@@ -259,13 +261,15 @@ impl FileState {
             self.told.get_or_insert_default();
         }
         let (mut overwrites, mut owed) = (false, None);
-        if *write == Write::Truncate(0) {
+        self.is_just_emptied = *write == Write::Truncate(0);
+        if self.is_just_emptied {
             // The file may be empty only because another has begun to overwrite it. This handle then takes that over.
             overwrites =
                 self.writers.values().any(|it| it.is_unfinished() && it.change == Change::Overwritten);
             // Another's bytes can be cut on purpose, as a log's are. Otherwise this is one more try at the refused save.
-            let mut tries = self.writers.keys().filter(|id| **id == handle || size == 0);
-            owed = tries.find_map(|id| self.refusal(*id, true)).map(Shortfall::new);
+            let mut tries =
+                self.writers.iter().filter(|(id, it)| !it.is_cut && (**id == handle || size == 0));
+            owed = tries.find_map(|(id, _)| self.refusal(*id, true)).map(Shortfall::new);
             for (id, other) in &mut self.writers {
                 let is_wiped = *id != handle && !other.began_afresh();
                 if other.refused.take().is_some() || is_wiped {
@@ -345,6 +349,12 @@ impl FileState {
 
     /// The writes of `handles` are whole. A program has said so at `asked_at`, if at all.
     fn finish(&mut self, asked_at: Option<Instant>, handles: &[HandleId]) {
+        if self.is_just_emptied
+            && handles.iter().any(|id| self.began_afresh(*id))
+            && self.writers.values().all(|it| it.refused.is_none())
+        {
+            self.writers.values_mut().filter(|it| it.is_active()).for_each(|it| it.is_cut = true);
+        }
         let (mut has_written, mut is_staged) = (false, false);
         let is_meant = |id: &HandleId, it: &Writer| handles.contains(id) && it.is_active() && it.can_finish();
         for (_, writer) in self.writers.iter_mut().filter(|(id, it)| is_meant(id, it)) {

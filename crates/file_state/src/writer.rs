@@ -79,6 +79,8 @@ pub(crate) struct Writer {
     /// A close has turned out not to be the last, as with the children of `script > file`. Nor need the next be.
     pub outlives_closes: bool,
     pub refused: Option<Shortfall>,
+    /// Another handle has emptied the file under it, and finished that. So the old bytes have gone on purpose.
+    pub is_cut: bool,
     /// Its program has been told that its writes are not saved, or some have been thrown away.
     pub has_failed: bool,
     pub is_released: bool,

@@ -171,3 +171,15 @@ fn a_second_try_that_fits_gets_the_name_whenever_the_first_is_closed() {
         }
     }
 }
+
+#[test]
+fn a_log_whose_writer_is_refused_can_be_emptied_again_and_again() {
+    let (mut world, now) = (committed_file(), Instant::now());
+    [Call::Empty, Call::Write].into_iter().for_each(|call| world.call(now, 0, call));
+    for by in [1, 2] {
+        [(0, Call::Refused), (by, Call::Empty), (by, Call::End)]
+            .into_iter()
+            .for_each(|(by, call)| world.call(now, by, call));
+    }
+    assert!(!world.programs[0].is_over, "the log's writer has been broken off");
+}

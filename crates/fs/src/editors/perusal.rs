@@ -131,6 +131,15 @@ impl State {
 }
 
 impl Handle {
+    /// Its save has changed none of the `size` bytes of another site's version, so it may still load that.
+    pub fn may_read_afresh(&self, size: u64) {
+        let mut perusal = self.perusal.lock();
+        if self.can_read() && perusal.is_none() {
+            *perusal = Some(Perusal::new(size, true));
+            self.knows_content.store(false, Relaxed);
+        }
+    }
+
     /// Whether its saves lack proof, whatever their basis. An NFS server reads for caches too, but SQLite reads what it changes.
     pub fn saves_blindly(&self) -> bool {
         self.is_blind.load(Relaxed)

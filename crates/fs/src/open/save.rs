@@ -414,6 +414,10 @@ impl FileSystem {
         for writer in writers.keys().filter(|_| unchanged.is_some()).flat_map(|id| self.0.handles.get(*id)) {
             let mut own = writer.basis.lock();
             *own = own.or(basis);
+            if own.is_some() || writer.is_blind.load(Ordering::Relaxed) {
+                drop(own);
+                writer.may_read_afresh(state.base().size);
+            }
         }
         for editor in writers.values().flatten() {
             self.0.editors.lock().rereadings.note_saved(editor.process(), state.base());

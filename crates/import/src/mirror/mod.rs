@@ -87,6 +87,8 @@ struct Pass {
     queue: Vec<Step>,
     /// The things that it has found under other names, and so never removes.
     moved: HashSet<u64>,
+    /// The directories that are empty at the source.
+    emptied: HashSet<u64>,
     /// The directories that it has added. Each stands for all in it.
     added: HashSet<u64>,
     openings: Openings,
@@ -161,7 +163,7 @@ impl Pass {
         }
         let returned = rows.log().own_entries_returned();
         let trust = memory.tally()?.map_or(Trust::Sound, |(tally, witness)| tally.trust(&witness, &rows));
-        let (ledger, queue, moved, added, openings, is_counted) = Default::default();
+        let (ledger, queue, moved, emptied, added, openings, is_counted) = Default::default();
         let above = Attrs::new(0o755, owner.0, owner.1);
         Ok(Self {
             stage,
@@ -171,6 +173,7 @@ impl Pass {
             ledger,
             queue,
             moved,
+            emptied,
             added,
             openings,
             lost,

@@ -1,6 +1,7 @@
 //! Removes what the source no longer has.
 //!
-//! Invariant: only that goes which is still as a pass left it, and where. Whoever moves a directory moves all that is in it.
+//! Invariant: only that goes which is still as a pass left it, and where. Whoever moves a directory moves all that is in it,
+//! so all of that stays if the source removes or empties the directory. While the source works in it, its deletes follow like its edits.
 //! A dry run names each thing that would go, or a directory above it that would go too.
 
 use std::collections::HashMap;
@@ -24,7 +25,7 @@ const MOVED_ALONG: &str =
 struct Pending {
     path: PathBuf,
     known: Thing,
-    /// A directory above it has been moved in the tree.
+    /// A directory above it has been moved in the tree, and removed or emptied at the source.
     is_moved_along: bool,
     /// It is a directory, and all in it has had its turn.
     is_emptied: bool,
@@ -36,7 +37,7 @@ impl Pass {
         let Some(known) = self.memory.get(id)? else { return Ok(()) };
         let mut is_moved_along = false;
         for above in &self.memory.ancestry(&known)?[1..] {
-            is_moved_along |= self.is_moved_in_tree(above)?;
+            is_moved_along |= self.emptied.contains(&above.id) && self.is_moved_in_tree(above)?;
         }
         let mut pending = vec![Pending { path: path.to_owned(), known, is_moved_along, is_emptied: false }];
         // For each directory that is being emptied, what is to go from it.

@@ -112,6 +112,7 @@ impl Walk<'_> {
         }
         // In order, so that a pass takes the steps of its rehearsal.
         let names = BTreeSet::from_iter(handle.names()?);
+        self.pass.emptied.extend(names.is_empty().then_some(directory.id));
         self.missing_here.clear();
         for known in self.pass.memory.within(directory.id)? {
             if let Some(name) = os_name(&known).filter(|name| !names.contains(*name)) {
