@@ -37,6 +37,7 @@ A commit that SQLite does not sync is saved at the write that completes it. 0.3.
 
 A transaction's last write touches one of its frames, and all from there to its commit frame are sound by then. So no commit is missed. A commit frame that is sound before its predecessors only costs a save.
 A frame is summed only if it commits, or the next has the log's salt. `pause-drops-commits-written-in-any-order` cuts up and shuffles real logs. Before the fix it lost the commits of every log that was too young for the save after 20 s.
+SQLite 3.55.0 itself, tried by hand with a transaction that spilled, lost its last commit before the fix and none after it. 3.53.4 lost none either way. The cost in time has not been measured on a quiet machine.
 
 ## Options
 
