@@ -33,11 +33,14 @@ A commit that SQLite does not sync is saved at the write that completes it. 0.3.
 |---|---|
 | Know both orders | The next change of habit loses commits again |
 | Keep a running checksum from the last commit | Other processes commit, restart the log and roll back, and a long transaction writes frames again. Each would have to reset it |
-| After each write, follow the checksums on from the frames that it touched, starting from the sum that the frame before has stored | Taken. It needs no memory of earlier writes |
+| After each write, follow the checksums on from the frames that it touched, starting from the sum that the frame before has stored | Taken |
 
 A transaction's last write touches one of its frames, and all from there to its commit frame are sound by then. So no commit is missed. A commit frame that is sound before its predecessors only costs a save.
 A frame is summed only if it commits, or the next has the log's salt. `pause-drops-commits-written-in-any-order` cuts up and shuffles real logs. Before the fix it lost the commits of every log that was too young for the save after 20 s.
 SQLite 3.55.0 itself, tried by hand with a transaction that spilled, lost its last commit before the fix and none after it. 3.53.4 lost none either way. The cost in time has not been measured on a quiet machine.
+
+The first version kept no memory at all, on the guess that frames ahead of a write never pass their checksums. [They do after a rollback](bugs/repeated-transaction-takes-quadratic-work.md), so a file now remembers one run of frames that leads to no commit.
+Skipping writes that change no byte would have been simpler, but would not save a commit that is tried again after its save has failed.
 
 ## Options
 

@@ -1,6 +1,7 @@
 //! One file that is open on this node. All of its handles share it, so each sees the others' writes.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -110,6 +111,8 @@ pub(crate) struct State {
     pub progress: FileState,
     /// If it is a write-ahead log, since when it has had commits that other sites lack.
     pub unshared_since: Option<Instant>,
+    /// Likewise, a run of its frames that is known to lead to no commit.
+    pub log_dead_end: Range<u64>,
     /// The [database](crate::sqlite) that it is or belongs to, if it has been written while that was in use.
     pub database: Option<Ino>,
     /// While it is in use as a database's index, this has its bytes.
@@ -225,6 +228,7 @@ impl OpenFile {
             pages,
             progress: FileState::default(),
             unshared_since: None,
+            log_dead_end: 0..0,
             database: None,
             index: None,
             failed_close: None,

@@ -87,7 +87,7 @@ impl FileSystem {
     async fn has_committed(&self, log: &OpenFile, written: Range<u64>) -> bool {
         let mut state = log.state.lock().await;
         let (base, size) = (state.base(), state.size());
-        let State { unsaved: Some(unsaved), .. } = &mut *state else { return true };
+        let State { unsaved: Some(unsaved), log_dead_end, .. } = &mut *state else { return true };
         let read = |at: Range<u64>| self.read_log(base, &unsaved.stage, at);
         let header = match unsaved.log_header.take() {
             Some((of, header)) if of == base && written.start >= wal::HEADER_BYTES as u64 => Some(header),
@@ -95,7 +95,7 @@ impl FileSystem {
         };
         let Some(header) = header else { return true };
         unsaved.log_header = Some((base, header.clone()));
-        wal::reaches_commit(&header, size, written, read).await.unwrap_or(true)
+        wal::reaches_commit(&header, size, written, log_dead_end, read).await.unwrap_or(true)
     }
 
     async fn read_log(&self, base: Content, stage: &Stage, at: Range<u64>) -> Option<Bytes> {
