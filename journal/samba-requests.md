@@ -41,7 +41,7 @@ Another site's value replaces a stream in place, and Samba makes each write by r
 
 | Option | Outcome |
 |---|---|
-| Show each handle the value of its open | The node is not told which handle reads |
+| Show each handle the value of its open | Every read of the attribute would have to name its handle, also Samba's own |
 | Refuse the write | No mixture, but the program's work has nowhere to go until it opens the stream again |
 | Apply the write, and keep the other value as a copy | Taken. It is what a file does when a staged write covers a later save |
 

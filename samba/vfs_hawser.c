@@ -25,7 +25,7 @@
 #include <sys/xattr.h>
 
 #define PROTOCOL 2
-// The hooks that must come before `streams_xattr`, which passes on no stream's flush, close or delete.
+// The hooks that must come before `streams_xattr`, which passes on no stream's read, flush, close or delete.
 #define ABOVE_STREAMS "hawser_streams"
 // The mount gives the node's data directory as this attribute. The socket is in there.
 #define HOME_XATTR "system.hawser.samba"
@@ -43,6 +43,8 @@ enum answer { YES, NO, LATER, UNKNOWN, HAS_NEWS, NO_NODE };
 enum { OVERWRITES = 1, MAY_CREATE = 2, MUST_CREATE = 4 };
 // The flag of CLOSED and DROPPED.
 enum { DELETES = 1 };
+// The flag of ACTS.
+enum { READS = 1 };
 
 struct request {
     uint8_t verb, flags;
@@ -541,11 +543,11 @@ static int hawser_set_list(vfs_handle_struct *vfs, files_struct *fsp, SMB_ACL_TY
 // A write to a stream comes here with a handle on its file, which Samba keeps for that one handle of the client's.
 static int hawser_set_xattr(vfs_handle_struct *vfs, files_struct *fsp, const char *name, const void *value, size_t size, int flags)
 {
-    const struct held *held = fsp->stream_fsp ? VFS_FETCH_FSP_EXTENSION(vfs, fsp->stream_fsp) : NULL;
+    const struct held *held = VFS_FETCH_FSP_EXTENSION(vfs, fsp->stream_fsp ? fsp->stream_fsp : fsp);
     if (held) tell(held->link, ACTS, held->handle);
     else say_who_acts(vfs);
     int result = SMB_VFS_NEXT_FSETXATTR(vfs, fsp, name, value, size, flags);
-    if (result != 0 || !held || !held->writes_through) return result;
+    if (result != 0 || !held || !held->writes_through || !fsp->stream_fsp) return result;
     if (ask(held->link, (struct request){.verb = FLUSHES, .handle = held->handle}, NULL) == YES) return 0;
     errno = EIO;
     return -1;
@@ -588,6 +590,14 @@ static int flushed_stream(struct tevent_req *request, struct vfs_aio_state *stat
     return tevent_req_is_unix_error(request, &state->error) ? -1 : SMB_VFS_FSYNC_RECV(request, state);
 }
 
+// The mount cannot tell a client's read from the one that Samba makes for each write.
+static ssize_t read_stream(vfs_handle_struct *vfs, files_struct *fsp, void *bytes, size_t size, off_t offset)
+{
+    const struct held *held = fsp->base_fsp && offset == 0 ? VFS_FETCH_FSP_EXTENSION(link_of(vfs)->vfs, fsp) : NULL;
+    if (held) ask(held->link, (struct request){.verb = ACTS, .flags = READS, .handle = held->handle, .access = MIN(size, UINT32_MAX)}, NULL);
+    return SMB_VFS_NEXT_PREAD(vfs, fsp, bytes, size, offset);
+}
+
 static int close_stream(vfs_handle_struct *vfs, files_struct *fsp)
 {
     const struct held *held = VFS_FETCH_FSP_EXTENSION(link_of(vfs)->vfs, fsp);
@@ -601,6 +611,7 @@ static const struct vfs_fn_pointers hooks_above_streams = {
     .fsync_send_fn = flush_stream,
     .fsync_recv_fn = flushed_stream,
     .filesystem_sharemode_fn = hawser_sharemode,
+    .pread_fn = read_stream,
     .close_fn = close_stream,
     .unlinkat_fn = unlink_stream,
 };

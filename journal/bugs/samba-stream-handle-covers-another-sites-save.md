@@ -6,4 +6,4 @@ Status: fixed
 **Cause.** A stream is an attribute, which changes in place. Every write counted as made by somebody who had seen the present value.
 **Fix.** [Each handle remembers the value of its open](../samba-requests.md#a-streams-handle). Another becomes a copy at a write, and stays at a delete.
 **Test.** `tests/defects/workstations/samba-stream-handle-covers-another-sites-save.sh`, and `streams-go-unseen-at-two-sites`.
-**Cost.** A needless copy if the program has read the new value through its old handle.
+**Cost.** A needless copy if the program has read the new value only in pieces.

@@ -286,9 +286,9 @@ impl FileState {
         if self.writers.values().filter(|it| it.keeps_records()).count() > 1 {
             self.writers.values_mut().for_each(|it| it.has_partner |= it.keeps_records());
         }
-        // This write was made to a file that had their records, and would go with them.
+        // This write was made to a file that had their records, and would go with them. A first write at byte 0 may as well begin a rewrite.
         let others = self.writers.iter_mut().filter(|(id, _)| **id != handle);
-        others.for_each(|(_, it)| it.has_partner |= it.has_only_records());
+        others.for_each(|(_, it)| it.has_partner |= it.is_unfinished() && it.extent == Extent::Records);
         self.began_at.get_or_insert(now);
         self.unsent_since.get_or_insert(now);
     }

@@ -153,11 +153,9 @@ impl Writer {
     }
 
     pub fn keeps_records(&self) -> bool {
-        self.has_only_records() && self.can_finish()
-    }
-
-    pub fn has_only_records(&self) -> bool {
-        self.change >= Change::Grown && matches!(self.extent, Extent::Records | Extent::FirstRecord(_))
+        self.change >= Change::Grown
+            && matches!(self.extent, Extent::Records | Extent::FirstRecord(_))
+            && self.can_finish()
     }
 
     /// Whether it has changed some records in the middle, which shows that the file consists of such.

@@ -143,7 +143,10 @@ impl FileSystem {
         *handle.file.half_appended.lock() = half.filter(|_| staged.is_ok());
         staged?;
         match half {
-            None if syncs => self.sync(id).await,
+            None if syncs => {
+                self.sync(id).await?;
+                Box::pin(self.finish_attrs(&handle)).await
+            }
             Some(HalfAppended { call: None, .. }) if syncs => self.sync_unfinished_call(&handle).await,
             Some(HalfAppended { call: Some(_), .. }) => Ok(()),
             _ => self.write_through(&handle.file).await,

@@ -64,8 +64,8 @@ impl Client {
         self.said.lock().writer = open.cloned();
     }
 
-    /// The handle for which Samba is changing a stream, if it has said.
-    pub(super) fn stream_writer(&self) -> Option<Arc<ClientOpen>> {
+    /// The handle for which Samba is setting an attribute, if it has said.
+    pub(super) fn writer(&self) -> Option<Arc<ClientOpen>> {
         self.said.lock().writer.clone()
     }
 

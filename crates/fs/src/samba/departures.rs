@@ -5,6 +5,7 @@
 //! What was written through a handle that is dropped meets the fate that it would if the node had stopped.
 
 use super::opens::ClientOpen;
+use crate::open::handles::Handle;
 use crate::{FileSystem, HandleId, Result};
 
 /// How a handle has ended.
@@ -31,6 +32,11 @@ impl FileSystem {
                 let _breaking_off = self.0.attempts.breaking_off.read().await;
                 let at = self.0.site.view().tree().locate(handle.file.ino);
                 let half = self.abandon(&handle).await;
+                // An unlock may have finished them.
+                if half.is_none() && !handle.file.state.lock().await.abandoned.contains_key(&id) {
+                    // No program is left to hear of a failure.
+                    let _ = self.finish_flags(&samba.open, handle.file.ino).await;
+                }
                 self.note_dropped(&handle, samba, at, half).await;
             }
             word
@@ -48,8 +54,7 @@ impl FileSystem {
         let doubt = self.refuse_if_in_doubt(&handle, samba).await;
         self.close_by(Some(thread), id, owner).await.and(doubt)?;
         self.note_finished(samba).await;
-        self.finish_flags(&samba.open, handle.file.ino).await?;
-        self.finish_streams(&samba.open).await
+        self.finish_attrs(&handle).await
     }
 
     /// The kernel says that `user` syncs a descriptor. See [`Self::sync_as`].
@@ -62,6 +67,12 @@ impl FileSystem {
         if handle.file.state.lock().await.progress.unfinished().next().is_none() {
             self.note_finished(samba).await;
         }
+        self.finish_attrs(&handle).await
+    }
+
+    /// Call it once a client has finished the bytes of `handle`. Saves what its overwrite has done to the file's flags and streams.
+    pub(crate) async fn finish_attrs(&self, handle: &Handle) -> Result<()> {
+        let Some(samba) = &handle.samba else { return Ok(()) };
         self.finish_flags(&samba.open, handle.file.ino).await?;
         self.finish_streams(&samba.open).await
     }

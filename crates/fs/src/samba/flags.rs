@@ -1,6 +1,6 @@
 //! Windows' attributes and the creation time, which Samba keeps in one extended attribute, while a client overwrites their file.
 //!
-//! Invariant: those that it sets belong to the new version. They are saved when it flushes or closes, and until then only this node
+//! Invariant: those that it sets belong to the new version. They are saved once its bytes are finished, and until then only this node
 //! shows them. If it goes first, the old version comes back with its own.
 
 use std::collections::HashMap;
@@ -49,18 +49,20 @@ impl FileSystem {
             return false;
         }
         let has_old_version = || self.0.site.view().stat(file).is_ok_and(|it| length_of(&it.body) > 0);
-        let opening = self.samba_client(caller).and_then(|client| client.opening());
+        let (opening, writer) =
+            self.samba_client(caller).map(|it| (it.opening(), it.writer())).unwrap_or_default();
         let overwriter =
             opening.filter(|it| it.wish.overwrites && it.wish.stream_name().is_none() && has_old_version());
         let mut staged = self.0.samba_clients.flags.0.lock();
-        // Anybody else's change is saved at once, and is the later one.
-        let earlier = staged.remove(&file).map(|(by, _)| by).filter(|by| by.by.id == caller.thread);
+        // A change through any other handle is saved at once, and is the later one.
+        let earlier =
+            staged.remove(&file).map(|(by, _)| by).filter(|by| writer.is_some_and(|it| Arc::ptr_eq(by, &it)));
         let Some((by, value)) = overwriter.or(earlier).zip(value) else { return false };
         staged.insert(file, (by, value.to_vec()));
         true
     }
 
-    /// The client has flushed or closed `open`, and its bytes in `file` are saved.
+    /// The bytes that `open` has written to `file` are saved, and will keep the name.
     pub(super) async fn finish_flags(&self, open: &Arc<ClientOpen>, file: Ino) -> Result<()> {
         let staged = &self.0.samba_clients.flags.0;
         let is_own = |(by, _): &&Staged| Arc::ptr_eq(by, open);

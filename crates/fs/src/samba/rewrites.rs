@@ -58,7 +58,7 @@ pub(super) struct Streams {
     rewrites: BTreeMap<Vec<u8>, Rewrite>,
 }
 
-/// A handle on a stream, and the saved value that its client may know: that of its open, or what this node's clients have made of that.
+/// A handle on a stream, and the saved value that its client may know: that of its open or its last whole read, or what this node's clients have made of that.
 struct Sight {
     open: Arc<ClientOpen>,
     /// Empty if there was no such stream.
@@ -156,6 +156,24 @@ impl FileSystem {
         streams.sights.push(Sight { open: open.clone(), value: value.unwrap_or_default() });
     }
 
+    /// The client is about to read the first `bytes` of the stream that `open` is on.
+    pub(super) async fn note_stream_as_read(&self, open: &Arc<ClientOpen>, bytes: u32) {
+        let Some((file, streams)) = open.streams.get() else { return };
+        let mut streams = streams.lock().await;
+        let saved = self.as_saved(*file).await.map(|it| it.attrs).unwrap_or_default();
+        let is_read = |(name, value): &(&Vec<u8>, &Vec<u8>)| {
+            stream_in(name).is_some_and(|stream| open.wish.is_for_stream(stream))
+                && value.len().saturating_sub(1) <= bytes as usize
+                && !streams.rewrites.contains_key(*name)
+        };
+        let Some((_, value)) = saved.xattrs.iter().find(is_read) else { return };
+        streams
+            .sights
+            .iter_mut()
+            .filter(|it| Arc::ptr_eq(&it.open, open))
+            .for_each(|it| it.value = value.clone());
+    }
+
     /// Call it first in [`Self::set_xattr`]. Returns whether it has made the change.
     pub(crate) async fn stage_stream(
         &self,
@@ -187,7 +205,8 @@ impl FileSystem {
         };
         let has_joined =
             |open: &Arc<ClientOpen>| open.streams.get().is_some_and(|(joined, _)| *joined == file);
-        let writer = opening.or(client.and_then(|it| it.stream_writer())).filter(is_meant).filter(has_joined);
+        let writer =
+            opening.or(value.and(client).and_then(|it| it.writer())).filter(is_meant).filter(has_joined);
         let begins = value.is_none_or(is_empty);
         let outdated = streams.outdated_sight(caller, writer.as_ref(), stream, old);
         if value.is_none() && writer.is_none() && outdated.is_some() {

@@ -192,6 +192,7 @@ impl Connection {
                 });
             }
             Request::Acts(handle) => self.client.writes_through(self.opens.get(&handle)),
+            Request::Reads { handle, bytes } => self.fs.note_stream_as_read(&known(handle)?, bytes).await,
             Request::Seeks(dir, name) => self.client.seeks(dir, name),
             Request::News => return Ok(self.inbox.take().map_or(Answer::No, Answer::News)),
         }

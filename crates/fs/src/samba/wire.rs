@@ -37,6 +37,8 @@ const MAY_CREATE: u8 = 2;
 const MUST_CREATE: u8 = 4;
 /// The flag of a handle's end.
 const DELETES: u8 = 1;
+/// The flag that makes [`Request::Acts`] a [`Request::Reads`].
+const READS: u8 = 1;
 
 /// A client's computer. Windows keeps its id across connections, also if its address changes, but not across a reboot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,8 +94,10 @@ pub(super) enum Request {
     Means(Option<Ino>),
     /// How is this name spelt in this directory?
     Spell(Ino, Vec<u8>),
-    /// Says who the user is. If Samba is about to write to a stream, it also says through which handle, which is otherwise 0.
+    /// Says who the user is. If Samba is about to set an attribute or write to a stream, it also says through which handle, which is otherwise 0.
     Acts(u64),
+    /// The client is about to read this handle's stream from its start. The number of bytes is in place of the access mask.
+    Reads { handle: u64, bytes: u32 },
     /// Samba is answering a search for this name, which this directory has in another Unicode form. It would not take that for a match.
     Seeks(Ino, Vec<u8>),
     /// What is the next change in a directory that the client has open? [`Answer::No`] if there is none.
@@ -171,6 +175,7 @@ impl Request {
             (7, _) if is_bare => Self::Means(file),
             (8, Some(dir)) if flags == 0 => Self::Spell(dir, text),
             (9, _) if is_bare => Self::Acts(handle),
+            (9, _) if flags == READS && text.is_empty() => Self::Reads { handle, bytes: access },
             (10, Some(dir)) if flags == 0 => Self::Seeks(dir, text),
             (11, _) if is_bare => Self::News,
             (12, _) if is_bare => Self::Flushes(handle),
