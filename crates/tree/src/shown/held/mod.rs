@@ -7,7 +7,7 @@
 //! |---|---|
 //! | Any | With or after its origin's earlier entries on the same files, names and [units](hawser_model::Unit), and those that it [names](After::entries) |
 //! | One that moves or removes something, is in a unit, or [names versions](After::versions) | Also, once each version that it makes, moves or names is *there*, unless it removes that itself |
-//! | One in a git directory or a marked folder | Also, once no [lock](locks) would keep a part of it from showing |
+//! | One in a git directory, a marked folder or a shapefile | Also, once no [lock](locks) would keep a part of it from showing |
 //!
 //! A version is there if it has landed, or a later one has whose entry is admitted too. It is also there if the entry
 //! that deleted it is admitted too, or if it is missing or forgotten. Entries that need each other are admitted together.
