@@ -42,3 +42,4 @@ These were weighed by reading, and have no numbers.
 - A backup is closed only once the primary has both changes.
 - A carried part stays committed when another site's edit has replaced its original, as the original would. A new primary may never have had those bytes. Seeds 9007199254743646 and 9007199254744385 break `NeverEarly` so, of 3,000 with units.
   To call it tentative then would break `CommitIsFinal` instead, far more often.
+  Seed 9007199254741415 does break that: the original is moved and deleted ashore, and the carried part becomes a tentative copy.

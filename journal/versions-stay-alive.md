@@ -38,6 +38,8 @@ the primary has stored it, another site saved it, or another site's entry is stu
 
 - The admitted object does not hear what the primary has stored. The simulator found a site that stayed behind for that, in 6 of 300 seeds.
 - An entry that both makes and removes a file does so only for the history. Reinstating those broke `NoHalfWritten` in 41 of 300 seeds.
+- At first nothing was reinstated that the lost site had made by a held entry, and that the primary lacked. A tester showed that a neighbour may be showing just those files. Now only backups, and what came after the lost version, are left out.
+  The rest are called missing in turn if nobody has them, so a lost `git gc` leaves a record for each object that never left.
 - A shared key was taken for the whole cause of [the save that did not arrive](bugs/save-that-replaces-a-lost-one-does-not-arrive.md). It was half.
 
 ## What it does not do

@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use hawser_model::{Content, EntryRef, Lamport, ObjectId, Seen};
-use hawser_rules::{Branch, Object, OldVersion, Position};
+use hawser_rules::{Branch, Object, OldVersion, Position, ends_like_a_backup};
 
 use super::held::{Step, Stuck};
 use super::record::Record;
@@ -156,8 +156,8 @@ impl View<'_> {
 
     /// The files that are alive only because their deletes wait for one of the `lost` versions.
     ///
-    /// Lock files are left out, which would keep their programs out for good. So is what a lost site both made and deleted
-    /// behind the lost version, unless some other site is known to have had it.
+    /// Lock files are left out, which would keep their programs out for good. So are the lost site's own backups, and what
+    /// it made after the lost version, unless some other site is known to have had them. Any site may be showing its earlier files.
     pub(super) fn deleted_for(&self, lost: &HashSet<Seen>) -> BTreeSet<Seen> {
         // Either of two forks would let an entry through, and so would the loss of either.
         let objects = HashSet::<_>::from_iter(lost.iter().map(|seen| seen.object));
@@ -178,6 +178,7 @@ impl View<'_> {
                     .old_version(Seen { version: seen.object.0, ..seen })
                     .map_or(head.clone(), |it| it.version);
                 let was_only_aboard = first.by.site == awaited.author
+                    && (first.lamport > awaited.lamport || ends_like_a_backup(&place.name))
                     && self.is_held(first.entry())
                     && !(head.stored || self.has_landed(seen) || hiding.contains(&awaited.seen));
                 let is_alive = self.admitted_branch_of(seen).is_some_and(|it| it.removal().is_none());

@@ -74,3 +74,13 @@ fn loose_objects_outlive_a_pack_that_is_lost() {
         story.at(SKARV, &[write("r.git/pack", "pack"), rm("r.git/loose")]).step(Step::Talk(SKARV, BERGEN));
     story.step(Step::Retire(SKARV)).settle().shows(BERGEN, &["r.git/", "r.git/loose=commit"]);
 }
+
+#[test]
+fn so_do_those_that_only_a_neighbour_has_while_it_is_away_from_the_primary() {
+    let story =
+        Story::after(&[mkdir("r.git")]).at(SKARV, &[write("r.git/loose", "commit")]).meet(SKARV, TERNE);
+    let story =
+        story.at(SKARV, &[write("r.git/pack", "pack"), rm("r.git/loose")]).step(Step::Talk(SKARV, BERGEN));
+    let story = story.step(Step::Retire(SKARV)).step(Step::Doubt(BERGEN)).step(Step::Doubt(BERGEN));
+    story.settle().shows(BERGEN, &["r.git/", "r.git/loose=commit"]);
+}
