@@ -267,8 +267,10 @@ impl Writer {
             _ => op.action.may_revive() && id.origin.site == site,
         };
         self.perhaps_lost.extend(entry.ops.iter().filter(may_lose).map(|op| op.seen.object));
-        let may_close =
-            |op: &&Op| op.action.changes_attributes() || matches!(op.action, Action::BackedUp { .. });
+        let may_close = |op: &&Op| {
+            op.action.changes_attributes()
+                || matches!(op.action, Action::BackedUp { .. } | Action::Move { .. })
+        };
         let closing = entry.ops.iter().filter(|_| self.is_primary).filter(may_close);
         self.perhaps_closed.extend(closing.map(|op| op.seen.object));
         if let Some(run) = held.run {

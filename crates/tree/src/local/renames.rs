@@ -6,7 +6,7 @@
 //!
 //! - `mv draft hull` is a delete and a move, with an [`Action::Replace`]. If the move is skipped, the primary puts `hull` back.
 //! - `mv hull hull.old` is [a delete and a new file](Tree::make_backups), with an [`Action::RenamedFrom`].
-//!   Its [`Action::BackedUp`] has the primary close `hull.old` if another site has closed `hull` meanwhile.
+//!   Its [`Action::BackedUp`] has the primary close `hull.old` if another site has closed `hull` meanwhile, or moved it behind a barrier.
 
 use hawser_model::{Action, AttrChange, Level, ObjectId, Op, Seen, holds_values};
 
@@ -74,20 +74,27 @@ impl View<'_> {
         [put_back].into_iter().chain(self.closing_of_reinstated(replaced)).collect()
     }
 
-    /// What cuts the backups of a file down to its own rights, if those have been changed by a site that had not seen the rename.
+    /// What cuts the backups of a file down to its own readers, if a site that had not seen the rename has changed its rights or moved it.
     pub fn closing_of_backups(&self, id: ObjectId) -> Vec<Op> {
         let (record, mut ops) = (self.decoded(id), Vec::new());
         let Some(object) = &record.object else { return ops };
         for backup in object.branches.iter().filter_map(|branch| branch.backup.as_deref()) {
-            let rights =
-                self.find(object, Seen { object: id, version: backup.of }).map(|it| object.attrs_of(&it));
-            let Some(rights) = rights.filter(|it| it.access_hash() != backup.access) else { continue };
+            let Some(original) = self.find(object, Seen { object: id, version: backup.of }) else { continue };
+            let rights = Some(object.attrs_of(&original)).filter(|it| it.access_hash() != backup.access);
+            // The delete has given way to a move, if the file is still there.
+            let moved = Some(&object.branches[original.branch])
+                .filter(|it| it.removal().is_none() && it.mover().is_some());
+            let behind = moved.map(|it| self.barriers_needed(it.place.parent)).unwrap_or_default();
             // Only a file that says so itself is this one's backup.
             let file = self
                 .object(backup.file)
                 .filter(|_| self.renamed_from(backup.file).is_some_and(|it| it.object == id));
-            for Branch { head, attrs, .. } in file.into_iter().flat_map(|file| file.branches) {
-                let mut changes = attrs.changes_to(&attrs.no_wider_than(&rights));
+            for Branch { head, attrs, place, .. } in file.into_iter().flat_map(|file| file.branches) {
+                let mut closed = rights.as_ref().map_or(attrs.clone(), |rights| attrs.no_wider_than(rights));
+                if !behind.is_subset(&self.barriers(place.parent)) {
+                    closed.mode &= !0o077;
+                }
+                let mut changes = attrs.changes_to(&closed);
                 changes
                     .retain(|change| !matches!(change, AttrChange::Xattr { name, .. } if holds_values(name)));
                 let seen = Seen { object: backup.file, version: head.id };
