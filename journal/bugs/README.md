@@ -18,7 +18,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 
-## Open, and not reached (96)
+## Open, and not reached (98)
 
 - [adopting-site-calls-old-commits-tentative](adopting-site-calls-old-commits-tentative.md): After a takeover, a site called old commits `tentative` for a while
 - [bind-mount-hides-lost-locks-after-restart](bind-mount-hides-lost-locks-after-restart.md): Bind mount hides lost locks after restart
@@ -57,6 +57,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [locked-shapefile-is-mixed-for-good](locked-shapefile-is-mixed-for-good.md): A lock on one part leaves a shapefile mixed at every site
 - [locked-shapefile-part-falls-behind](locked-shapefile-part-falls-behind.md): A locked part of a shapefile falls behind the others
 - [lost-marker-stops-all-reads](lost-marker-stops-all-reads.md): Lost marker stops all reads
+- [lost-pack-takes-commits-that-only-a-neighbour-had](lost-pack-takes-commits-that-only-a-neighbour-had.md): A lost pack takes the commits that only a neighbour had
 - [many-revisions-leave-neither-version](many-revisions-leave-neither-version.md): Many revisions leave neither version
 - [mapped-reader-slows-every-save](mapped-reader-slows-every-save.md): One reader of a large mapping slows every save at the site
 - [merged-folder-is-two-units](merged-folder-is-two-units.md): Merged folder is two units
@@ -81,6 +82,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [recycle-bin-keeps-nothing](recycle-bin-keeps-nothing.md): Recycle bin keeps nothing
 - [rename-brings-settled-copy-back](rename-brings-settled-copy-back.md): Rename brings settled copy back
 - [rename-keeps-escaped-file-in-the-open](rename-keeps-escaped-file-in-the-open.md): A rename keeps a file in the open that has left a closed folder
+- [rename-to-old-leaves-moved-file-in-the-open](rename-to-old-leaves-moved-file-in-the-open.md): A rename to `.old` leaves a file in the open that its owner has moved to a closed folder
 - [renamed-database-leaves-its-log-behind](renamed-database-leaves-its-log-behind.md): A database that another site renames is parted from the log that was copied in with it
 - [renaming-original-takes-copys-commit-back](renaming-original-takes-copys-commit-back.md): Renaming original takes copys commit back
 - [restart-forgets-daemons-description-lock](restart-forgets-daemons-description-lock.md): Restart forgets daemons description lock
@@ -117,7 +119,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unreadable-object-is-never-repaired](unreadable-object-is-never-repaired.md): Unreadable object is never repaired
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (1012)
+## Fixed (1013)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -753,6 +755,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [replaced-file-takes-its-name-back](replaced-file-takes-its-name-back.md): A replaced log took its name back from the new one
 - [replaced-save-is-out-of-sight](replaced-save-is-out-of-sight.md): A site shows neither its own save nor what has replaced it, until that arrives
 - [replacing-a-node-loses-history](replacing-a-node-loses-history.md): Replacing a server lost the history
+- [replay-benchmark-trees-differ](replay-benchmark-trees-differ.md): The replay benchmark ended with trees that differ, and inode numbers used twice
 - [rescue-at-primary-trusts-dead-link](rescue-at-primary-trusts-dead-link.md): A rescue at the primary trusts a link that has just died
 - [rescue-at-retired-primary-finds-nothing](rescue-at-retired-primary-finds-nothing.md): The rescue at a retired primary found nothing
 - [rescue-exposes-private-files](rescue-exposes-private-files.md): The rescue at a retired site opened private files
