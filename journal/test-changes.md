@@ -883,8 +883,8 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 
 | Test | Change | Verdict |
 |---|---|---|
-| `samba-client-that-returns-finds-its-writes`, the file `appended` | The write must now be refused, and must leave the old version as it was. After a read, the same write must work. The demands on the result, and on needless copies, are as before | None yet |
-| `samba-save-after-lost-connection-gets-the-halfs-bytes`, the file `longer` | Likewise, and the new length must not reach the old version | None yet |
+| `samba-client-that-returns-finds-its-writes`, the file `appended` | The write must now be refused, and must leave the old version as it was. After a read, the same write must work. The demands on the result, and on needless copies, are as before | Accepted as a trade, by a tester. It is **not as strict** on availability: a write that had to work must now fail once. It is stricter on the old version, which is read back whole, and every demand on the result stands |
+| `samba-save-after-lost-connection-gets-the-halfs-bytes`, the file `longer` | Likewise, and the new length must not reach the old version | Accepted as the same trade, by a tester. Only the one error counts as a refusal, the old length is checked through a new open, and the final bytes and the control are as before |
 ## Retiring a site whose saves are only announced
 
 | Test | Change | Verdict |
@@ -895,7 +895,7 @@ None applies to a file without a log's note, which only the seeds from 2^55 make
 
 | Test | Change | Verdict |
 |---|---|---|
-| `file_state/tests/model.rs` | A handle that empties a file which is empty only by the other's unfinished overwrite now counts as having cut bytes. So its first append no longer makes the file a log that is whole by itself. Half a version is judged in more cases, and "a whole version is held back" in as many fewer | None yet |
+| `file_state/tests/model.rs` | A handle that empties a file which is empty only by the other's unfinished overwrite now counts as having cut bytes. So its first append no longer makes the file a log that is whole by itself. Half a version is judged in more cases, and "a whole version is held back" in as many fewer | Accepted, by a tester. The model follows the new rule 3, and no check has changed. It is stricter on halves, and excuses a hold or a break-off only for the handle that takes over. It has no refused writes, and `refusals.rs` stops at the first finished version and ignores what becomes of other handles, so neither sees [the emptied log](bugs/log-emptied-twice-on-full-disk-stops-its-daemon.md) |
 ## Three chance failures
 
 | Test | Change | Verdict |
@@ -937,4 +937,5 @@ The reader found these faults in the runner, and mended them:
 
 | Test | Change | Verdict |
 |---|---|---|
-| `nothing_finishes_writes_that_are_in_doubt` (`file_state/tests/doubt.rs`) | It demanded that a doubted length is set aside even after another handle has written and synced. That takes the other's save from the name (`doubted-length-takes-colleagues-save-along`). The other now writes before the doubt, or not at all. A new test demands the opposite for a later write. **For that case the demand is reversed:** the new length stays, as in 0.3.0 | None yet |
+| `nothing_finishes_writes_that_are_in_doubt` (`file_state/tests/doubt.rs`) | It demanded that a doubted length is set aside even after another handle has written and synced. That takes the other's save from the name (`doubted-length-takes-colleagues-save-along`). The other now writes before the doubt, or not at all. A new test demands the opposite for a later write. **For that case the demand is reversed:** the new length stays, as in 0.3.0 | **Not as strict,** by a tester, and accepted as a trade: a synced save must keep its name. But a later write was judged in every order of four events, and is now judged in four sequences, all with a sync. Nothing judges it unsynced, and no script shows the length that stays after a refused close. The same rule lets [half a rewrite keep the name](bugs/dropped-rewrite-keeps-name-beside-appender.md) |
+| `random-requests-take-effect-in-part` (new in 1aac4530, changed twice since) | It sets other attributes, no longer drops a client that deletes a stream, and takes a file's attributes as it finds them after any step on a stream | **Not as strict** as its first form, by a tester, and no earlier test is weaker for it. The last change excuses every attribute, though Samba has reason to change only the archive bit |
