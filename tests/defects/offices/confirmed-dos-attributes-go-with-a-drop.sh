@@ -8,6 +8,7 @@
 # shellcheck source=tests/defects/lib.sh
 . "$(dirname "$0")/../lib.sh"
 
+control && is_control=True || is_control=False
 sites skarv
 M=$(mnt skarv-1)
 must save "$M/hull" old
@@ -16,7 +17,7 @@ windows_client
 must client_does "WRITE_THROUGH, HIDDEN, CREATED = 2, 2, 13 * 10**16
 pc = Client('10.42.1.1'); file = pc.open('hull', WRITE, WRITE_THROUGH, disposition=5)
 pc.set(file, 4, struct.pack('<Q24xI4x', CREATED, HIDDEN)); pc.write(file, b'new')
-if '${CONTROL:-}': pc.close(file)
+if $is_control: pc.close(file)
 pc.link.close()"
 is_closed() { local opens; opens=$(smbstatus -s "$HAWSER_LAB/nodes/skarv-1/samba/smb.conf" -L) && [[ $opens != *hull* ]]; }
 must within 120 is_closed

@@ -9,6 +9,7 @@
 # shellcheck source=tests/defects/lib.sh
 . "$(dirname "$0")/../lib.sh"
 
+control && is_control=True || is_control=False
 office_and_vessel
 program editor
 must does editor "with open('$B/hull', 'wb') as file: file.write(b'DWG1 first')"
@@ -16,7 +17,7 @@ settle
 must python3 -c "with open('$S/hull', 'r+b') as file: file.read(); file.write(b', vessel')"
 settle
 must does editor "file = os.open('$B/hull', os.O_RDWR)
-if '${CONTROL:-}': os.pread(file, 99, 0)
+if $is_control: os.pread(file, 99, 0)
 os.pwrite(file, b'DWG1', 0); os.fsync(file)
 drawing = os.pread(file, 99, 0); assert drawing == b'DWG1 first, vessel'
 os.pwrite(file, drawing + b', office', 0); os.close(file)"

@@ -8,13 +8,14 @@
 # shellcheck source=tests/defects/lib.sh
 . "$(dirname "$0")/../lib.sh"
 
+control && is_control=True || is_control=False
 sites skarv
 M=$(mnt skarv-1)
 must save "$M/hull" drawing
 must lab share skarv
 windows_client
 must client_does "def note(text): os.setxattr('$M/hull', 'user.DosStream.note:\$DATA', text + b'\0')
-note(b'two' if '${CONTROL:-}' else b'one')
+note(b'two' if $is_control else b'one')
 pc = Client('10.42.1.1'); file = pc.open('hull:note', READ | DELETE)
 note(b'two'); assert pc.read(file, 9) == b'two'
 pc.set(file, 13, b'\1'); pc.close(file)"
