@@ -94,15 +94,21 @@ fn history_gives_way_oldest_first_and_all_of_it_before_a_save_is_refused() {
     let free_mib = || rustix::fs::statvfs(&mount).map(|disk| disk.f_bavail * disk.f_frsize).unwrap() >> 20;
     let mut next = 0;
     // A disk of this size is tight with some 45 MiB free, and pressed with under 30.
-    while free_mib() > 42 && (next == 0 || stores(&lab, "bergen", 0)) {
+    // Sweeping what nothing names can end that, and then it takes one more version.
+    eventually("the oldest version to go", || {
+        if next > 0 && !stores(&lab, "bergen", 0) {
+            return free_mib() > 50;
+        } else if free_mib() <= 42 {
+            return false;
+        }
         let mib = if free_mib() > 70 { 16 } else { 4 };
         fs::write(mount.join("model"), noise(next, mib * MIB)).unwrap();
         seal(&lab, "bergen");
         // History is ordered by the second.
         std::thread::sleep(Duration::from_millis(500));
         next += 1;
-    }
-    eventually("the oldest version to go", || !stores(&lab, "bergen", 0) && free_mib() > 50);
+        false
+    });
     assert!(next > 8 && (next - 4..next).all(|seed| stores(&lab, "bergen", seed)), "of {next}");
 
     fs::write(mount.join("large"), noise(1000, 150 * MIB)).unwrap();
