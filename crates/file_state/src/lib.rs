@@ -60,8 +60,8 @@ pub struct FileState {
     saved_since: Option<Instant>,
     /// The latest close, until it is known not to have been the last.
     closed_at: Option<Instant>,
-    /// The latest write has emptied the file.
-    is_just_emptied: bool,
+    /// The handle that has made the latest write, if that has emptied the file.
+    just_emptied_by: Option<HandleId>,
 }
 
 impl FileState {
@@ -261,8 +261,8 @@ impl FileState {
             self.told.get_or_insert_default();
         }
         let (mut overwrites, mut owed) = (false, None);
-        self.is_just_emptied = *write == Write::Truncate(0);
-        if self.is_just_emptied {
+        self.just_emptied_by = (*write == Write::Truncate(0)).then_some(handle);
+        if self.just_emptied_by.is_some() {
             // The file may be empty only because another has begun to overwrite it. This handle then takes that over.
             overwrites =
                 self.writers.values().any(|it| it.is_unfinished() && it.change == Change::Overwritten);
@@ -352,8 +352,7 @@ impl FileState {
 
     /// The writes of `handles` are whole. A program has said so at `asked_at`, if at all.
     fn finish(&mut self, asked_at: Option<Instant>, handles: &[HandleId]) {
-        if self.is_just_emptied
-            && handles.iter().any(|id| self.began_afresh(*id))
+        if self.just_emptied_by.is_some_and(|id| handles.contains(&id) && self.began_afresh(id))
             && self.writers.values().all(|it| it.refused.is_none())
         {
             self.writers.values_mut().filter(|it| it.is_active()).for_each(|it| it.is_cut = true);

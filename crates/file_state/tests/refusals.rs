@@ -183,3 +183,13 @@ fn a_log_whose_writer_is_refused_can_be_emptied_again_and_again() {
     }
     assert!(!world.programs[0].is_over, "the log's writer has been broken off");
 }
+
+#[test]
+fn a_second_try_that_is_refused_and_cuts_the_file_leaves_the_last_save() {
+    use Call::*;
+    let (mut world, now) = (committed_file(), Instant::now());
+    let calls =
+        [(0, Empty), (0, Write), (0, Refused), (1, Empty), (0, End), (1, Refused), (1, Empty), (1, End)];
+    calls.into_iter().for_each(|(by, call)| world.call(now, by, call));
+    assert_eq!(world.finished, committed_file().finished);
+}
