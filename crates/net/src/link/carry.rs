@@ -238,10 +238,15 @@ impl Carrier {
         })
     }
 
+    /// Whether any whole message has arrived.
+    pub(super) fn has_received(&self) -> bool {
+        self.has_received.load(Relaxed)
+    }
+
     /// TCP delivers in order, so there a link that moves nothing has no pulse either.
     pub(super) fn flow(&self, now: Instant) -> Flow {
         match self.path.as_ref().map_or(Flow::Moving, |path| path.flow(now)) {
-            Flow::Moving if !self.has_received.load(Relaxed) => Flow::Unsure,
+            Flow::Moving if !self.has_received() => Flow::Unsure,
             flow => flow,
         }
     }

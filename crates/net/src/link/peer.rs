@@ -187,7 +187,9 @@ impl PeerState {
         let is_stalled = held.carrier.flow(now) == Flow::Stalled;
         // Over TCP, the end whose bytes are stuck still hears the other, and sees only that it hangs up.
         let may_be_stuck = !held.is_quic() && !held.may_yet_be_refused();
-        if is_stalled || may_be_stuck || held.carrier.health() != Health::Well {
+        // A bare handshake has a pulse too, and the other end's next link may replace it before it counts as stalled.
+        let was_mute = !held.carrier.has_received() && !held.may_yet_be_refused();
+        if is_stalled || may_be_stuck || was_mute || held.carrier.health() != Health::Well {
             self.choice.failed(held.is_quic());
             if is_stalled || held.is_quic() && self.choice.distrusts_quic() {
                 self.stalled_since.get_or_insert(now);
