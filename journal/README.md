@@ -51,6 +51,8 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [One history for each site](foundings.md)
 - [Three rules for old disks](old-disks.md)
 - [Commits, credits, locks and repeats](commits-and-credits.md)
+- [A version stays alive until its replacement is shown](versions-stay-alive.md)
+- [A version that nobody wrote is still its original](carried-versions.md)
 - [New seeds after the last replacements](new-seeds.md)
 - [When a site loses the only copy of a save](lost-saves.md)
 - [A version whose bytes nobody has is missing, and is never given up](missing-versions.md)

@@ -23,6 +23,19 @@ It ends a run after 85 minutes, so that the names arrive within CI's 90.
 
 A reader planted ten kinds of failure, and found eight faults in the first version: [the verdicts](test-changes.md) have them. Two were races in its own test, one of which would have failed most runs.
 
+## The first whole run
+
+It was made on a clone in memory, with `TMPDIR` on an image of 252 GB that had 15 free, at loads of up to 250 from other work. It took 37 minutes: 3,009 tests passed, and 4 failed, each by name.
+
+| Test | Cause | Mend |
+|---|---|---|
+| `no-way-back-to-a-time` | It and five more older stories made their own temporary folder, on the machine's disk. CI had named it too | They use the story's disk |
+| `udp-that-only-shakes-hands` | [The product](bugs/links-replace-each-other-without-end.md) | There |
+| `history_gives_way_oldest_first_…` | Inferred from the log, and not seen again in 60 plays: the test stopped saving at 42 MiB free, and a sweep of 1.5 MB then lifted the disk out of being tight, which is at about 45 | It saves again if that happens. It then passed 60 of 60 |
+| The checker's seed 2, `NoWaiting` | A commit of SQLite took 10.2 s, beside another run of the checker on saturated cores | **None.** It is [a known issue](dependable-runs.md#the-two-chance-failures-played-again) |
+
+`sharp-s-overwrites-a-file-of-format-55` had failed in that refused run of CI, whose output is lost. It has its own disk, and has not failed since. **That is not traced.**
+
 ## Not done
 
 - The phases still overlap as they did. In turn they would take about 14 minutes more, and would be a lighter load.

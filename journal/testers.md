@@ -29,3 +29,37 @@ telling which handle Samba is closing, and telling whether a database's log belo
 - In 22 of 150 random stories of swaps and renumbering there was a needless copy, before these fixes too. They were not reduced.
 - The console cannot restore a name that is not UTF-8. `F_OFD_GETLK` with `F_UNLCK` gives `EINVAL`. Samba cannot overwrite under another spelling in a directory of mode 0733.
 - Not tried at all: `--windows-acls`, Samba on a full disk, the unit under systemd, and power loss under real programs.
+
+## Since 0.3.0
+
+Counts are of scripts, and classes are model-labelled. Testers of a7fbd9a3 had left 108 that judge no speed. 53 of them now hold: [all of rank 1](bugs-at-a7fbd9a3.md#the-order), and a few more.
+
+| Testers | Of | Finds | Caused by a fix since 0.3.0 | Fixed | Open |
+|---|---|---|---|---|---|
+| Three, for half an hour to 50 minutes each | The core and a record of requests | 7 | 0 | 2 | 3 holes, 2 wrong answers |
+| | The clients | 9 | 8 | 8 | 1 hole |
+| | The tools and the upgrade | 6 | 5 | 4 | 1 wrong answer, 1 refusal |
+| Three, of the fixes of rank 1 | Between sites | 2 | 0 | 2 | |
+| | Backups, stores and mirrors | 2 | 1 | 1 | 1 loss |
+| | The mount and Samba | 6 | 6 | 6 | |
+| Two, of the mends of those | The mount and mirrors | 3 | 3, each a part of an old bug that came back | 1 | 1 loss, 1 wrong answer |
+| | Between sites, and the import | 4 | 2 | 0 | 1 hole, 3 wrong answers |
+| A whole run | | 1 | 0 | 1 | |
+
+The finds have not begun to run out, and 25 of the 40 came from a fix. The last two mends, of [a second try](bugs/retry-that-rolls-back-empties-file-on-full-disk.md) and of [links](bugs/links-replace-each-other-without-end.md), were read by somebody else, and not tried.
+The two regressions of closed backups stay, since they only close too much, and the bug that their fix ends was a leak.
+
+The record of requests held for P1 to P3, P7 to P10, P13, P17, P18, P22, P27, P35, P49, P57, P67, P68 and P205 in four runs. A fifth has no verdict: its files, with that checker, were deleted by mistake in clearing a shared folder.
+It judged no Samba, NFS, tool or upgrade.
+
+### Leads
+
+- A lock in a marked folder at the primary keeps committed files out of `backup restore`, without a word.
+- A silent node's just-closed file is overtaken by later saves in its unit. A synced append to it stays at its site until a `hawser wait`.
+- An attribute that is set through a file which another site has moved out of a closed folder is readable by others.
+- Closing an idle second handle gives half a stream the name. A stream that is closed during a dropped overwrite replaces the old version's. A `NAME (unfinished)` stream outlives its stream's delete. All three were seen before the streams were mended.
+- If the save of a dropped client's file fails, its staged DOS attributes may land on the old version. A copy on the server may count as a stream's read.
+- After two crashes while cut off, an earlier save may pass for the finishing of a half, and remove an empty copy.
+- `wait --site` at an office succeeded while that vessel still showed a locked shapefile's old parts.
+- The `seed` of 0.3.0 panics on data of level 6, and its `backup prune` runs on such backups.
+- Not tried: NFS, `--windows-acls`, Samba 4.22, streams on a full disk, mirrors and buckets across the upgrade, and a site of two releases under load.

@@ -18,9 +18,10 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 
-## Open, and not reached (98)
+## Open, and not reached (101)
 
 - [adopting-site-calls-old-commits-tentative](adopting-site-calls-old-commits-tentative.md): After a takeover, a site called old commits `tentative` for a while
+- [backup-is-closed-again-by-later-rename](backup-is-closed-again-by-later-rename.md): A backup that its owner has opened is closed again
 - [bind-mount-hides-lost-locks-after-restart](bind-mount-hides-lost-locks-after-restart.md): Bind mount hides lost locks after restart
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [busy-folder-queues-opens-and-moves](busy-folder-queues-opens-and-moves.md): A busy folder holds up the moves of users who never touch it
@@ -54,14 +55,14 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
 - [lock-losers-close-takes-the-name](lock-losers-close-takes-the-name.md): Lock losers close takes the name
 - [locked-file-moved-into-unit-falls-behind](locked-file-moved-into-unit-falls-behind.md): A locked file that is moved into a marked folder falls behind it
-- [locked-shapefile-is-mixed-for-good](locked-shapefile-is-mixed-for-good.md): A lock on one part leaves a shapefile mixed at every site
-- [locked-shapefile-part-falls-behind](locked-shapefile-part-falls-behind.md): A locked part of a shapefile falls behind the others
+- [locked-save-leaves-copy-of-one-part](locked-save-leaves-copy-of-one-part.md): A save under a lock leaves a copy of one part of a shapefile
 - [lost-marker-stops-all-reads](lost-marker-stops-all-reads.md): Lost marker stops all reads
-- [lost-pack-takes-commits-that-only-a-neighbour-had](lost-pack-takes-commits-that-only-a-neighbour-had.md): A lost pack takes the commits that only a neighbour had
 - [many-revisions-leave-neither-version](many-revisions-leave-neither-version.md): Many revisions leave neither version
 - [mapped-reader-slows-every-save](mapped-reader-slows-every-save.md): One reader of a large mapping slows every save at the site
 - [merged-folder-is-two-units](merged-folder-is-two-units.md): Merged folder is two units
 - [mirror-breaks-git-repository](mirror-breaks-git-repository.md): Mirror breaks git repository
+- [mirror-empties-moved-folder-that-has-a-note](mirror-empties-moved-folder-that-has-a-note.md): A mirror empties a moved folder if anything is left in it at the source
+- [mirror-takes-files-out-of-moved-folder](mirror-takes-files-out-of-moved-folder.md): A mirror takes the files out of a folder that was moved in the tree
 - [moved-folder-comes-back-empty](moved-folder-comes-back-empty.md): Moved folder comes back empty
 - [new-leaders-at-both-ends-never-link](new-leaders-at-both-ends-never-link.md): Two sites never link if each is led by a node that the other has not heard of
 - [nfs-change-of-case-is-skipped](nfs-change-of-case-is-skipped.md): Nfs change of case is skipped
@@ -77,12 +78,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [pause-gives-name-to-lock-losers-half](pause-gives-name-to-lock-losers-half.md): Pause gives name to lock losers half
 - [paused-nodes-overwritten-stream-is-opened-up](paused-nodes-overwritten-stream-is-opened-up.md): A stream that a paused node's client is overwriting is opened up with its file
 - [power-cut-gives-inode-number-to-another-file](power-cut-gives-inode-number-to-another-file.md): Power cut gives inode number to another file
+- [published-backup-is-closed-by-an-edit](published-backup-is-closed-by-an-edit.md): A file that was handed out under a backup's name is closed
 - [quota-query-drops-all-open-files](quota-query-drops-all-open-files.md): Quota query drops all open files
 - [recovered-node-reports-damaged-history](recovered-node-reports-damaged-history.md): A node that has outlived its majority raises `damaged-history`
 - [recycle-bin-keeps-nothing](recycle-bin-keeps-nothing.md): Recycle bin keeps nothing
 - [rename-brings-settled-copy-back](rename-brings-settled-copy-back.md): Rename brings settled copy back
 - [rename-keeps-escaped-file-in-the-open](rename-keeps-escaped-file-in-the-open.md): A rename keeps a file in the open that has left a closed folder
-- [rename-to-old-leaves-moved-file-in-the-open](rename-to-old-leaves-moved-file-in-the-open.md): A rename to `.old` leaves a file in the open that its owner has moved to a closed folder
+- [rename-to-old-exposes-file-that-was-moved-and-deleted](rename-to-old-exposes-file-that-was-moved-and-deleted.md): A rename to a backup's name exposes a file that was put away and deleted
 - [renamed-database-leaves-its-log-behind](renamed-database-leaves-its-log-behind.md): A database that another site renames is parted from the log that was copied in with it
 - [renaming-original-takes-copys-commit-back](renaming-original-takes-copys-commit-back.md): Renaming original takes copys commit back
 - [restart-forgets-daemons-description-lock](restart-forgets-daemons-description-lock.md): Restart forgets daemons description lock
@@ -111,6 +113,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [simulated-save-through-renamed-temporary-file-makes-copy](simulated-save-through-renamed-temporary-file-makes-copy.md): In the simulator, a save through a handle on a temporary file makes a needless copy once that has been renamed over the document
 - [sqlite-gives-up-behind-long-turn](sqlite-gives-up-behind-long-turn.md): SQLite gives up on a database that another node has open for over 17 s, whatever its timeout
 - [staged-write-takes-time-back](staged-write-takes-time-back.md): Staged write takes time back
+- [stale-editor-that-reads-own-header-back-leaves-no-copy](stale-editor-that-reads-own-header-back-leaves-no-copy.md): A stale editor that reads its own header back leaves no copy
 - [survivors-saves-go-to-dead-nodes-copy](survivors-saves-go-to-dead-nodes-copy.md): Survivors saves go to dead nodes copy
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [undoing-a-restore-finds-no-conflict-copy](undoing-a-restore-finds-no-conflict-copy.md): Undoing a restore finds no conflict copy
@@ -119,7 +122,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unreadable-object-is-never-repaired](unreadable-object-is-never-repaired.md): Unreadable object is never repaired
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (1013)
+## Fixed (1026)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -222,6 +225,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [committed-on-a-damaged-copy](committed-on-a-damaged-copy.md): A file was `committed` on a copy that had rotted
 - [compaction-deletes-what-it-could-not-read](compaction-deletes-what-it-could-not-read.md): Compaction deleted a pack with a blob that it had not copied
 - [compressible-attributes-wedge-node](compressible-attributes-wedge-node.md): Deleting files whose large attributes compress well stopped a full node
+- [confirmed-dos-attributes-go-with-a-drop](confirmed-dos-attributes-go-with-a-drop.md): DOS attributes went with a drop, though their bytes stayed
 - [conflict-saves-abort-site](conflict-saves-abort-site.md): Three ordinary saves crashed every node of a site, for good
 - [conflicts-misses-other-spelling](conflicts-misses-other-spelling.md): `conflicts` and `resolve` missed a path that was spelt in another case
 - [console-calls-backlog-nothing](console-calls-backlog-nothing.md): The console said "nothing" of files that were on their way
@@ -295,6 +299,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [dropped-overwrite-leaves-half-a-stream](dropped-overwrite-leaves-half-a-stream.md): A dropped overwrite leaves half a stream
 - [dropped-overwrite-loses-streams](dropped-overwrite-loses-streams.md): An overwrite that is undone has still removed the streams
 - [dropped-record-takes-synced-append-along](dropped-record-takes-synced-append-along.md): A Samba client that goes takes another program's synced append out of the file
+- [dropped-rewrite-keeps-name-beside-appender](dropped-rewrite-keeps-name-beside-appender.md): The first block of a dropped rewrite kept the name beside an appender
 - [each-large-fork-slows-site](each-large-fork-slows-site.md): Each conflict copy of a file with large attributes makes a call on it hold up the site for longer
 - [earlier-release-opens-upgraded-data-and-aborts](earlier-release-opens-upgraded-data-and-aborts.md): 7106f08 opened upgraded data, wrote to it and aborted
 - [earlier-release-passes-backup-it-cannot-read](earlier-release-passes-backup-it-cannot-read.md): An earlier release called a backup sound that it could not read
@@ -458,7 +463,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [link-hides-deleted-directorys-history](link-hides-deleted-directorys-history.md): `history` and `restore` refused a deleted directory whose name a link had taken
 - [link-over-a-file-deletes-its-copy](link-over-a-file-deletes-its-copy.md): Putting a link in a file's place deleted a conflict copy of it
 - [linked-mount-point-takes-saves-while-stopped](linked-mount-point-takes-saves-while-stopped.md): A mount point behind a symbolic link took saves while the service was stopped
+- [links-replace-each-other-without-end](links-replace-each-other-without-end.md): Two sites replace each other's links without end, and never turn to TCP
 - [listings-hold-memory](listings-hold-memory.md): Open directories took the node's memory without bound
+- [load-after-unchanged-save-leaves-copy](load-after-unchanged-save-leaves-copy.md): Loading a file after an unchanged save left a needless copy
 - [local-move-breaks-getcwd](local-move-breaks-getcwd.md): `getcwd` can fail after a move on the program's own node
 - [local-user-keeps-node-from-starting](local-user-keeps-node-from-starting.md): A local user takes a stopped node's port, and keeps it from starting
 - [lock-file-holder-saves-after-losing-lock](lock-file-holder-saves-after-losing-lock.md): A program that had lost its lock went on saving other files
@@ -469,7 +476,10 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [lock-ranges-wedge-node](lock-ranges-wedge-node.md): Locking many ranges on a full disk stopped the node
 - [locked-copy-shares-its-inode-with-undone-save](locked-copy-shares-its-inode-with-undone-save.md): A locked conflict copy shared its inode with the version that undid a thief's save
 - [locked-database-falls-behind-its-unit](locked-database-falls-behind-its-unit.md): A marked folder's later changes show ahead of a database that is locked
+- [locked-shapefile-is-mixed-for-good](locked-shapefile-is-mixed-for-good.md): A locked shapefile is mixed for good
+- [locked-shapefile-part-falls-behind](locked-shapefile-part-falls-behind.md): A shapefile's locked part falls behind
 - [locked-version-becomes-tentative-again](locked-version-becomes-tentative-again.md): A committed version can be called tentative again
+- [log-emptied-twice-on-full-disk-stops-its-daemon](log-emptied-twice-on-full-disk-stops-its-daemon.md): Emptying a log twice on a full disk stopped its daemon
 - [log-of-two-nodes-never-leaves-its-site](log-of-two-nodes-never-leaves-its-site.md): A log that two nodes kept appending to never left its site
 - [log-rotation-wipes-conflict-copy](log-rotation-wipes-conflict-copy.md): Rotating a log wiped out its conflict copy
 - [log-says-no-changes-beyond-its-reach](log-says-no-changes-beyond-its-reach.md): `log` says that nothing changed in a time that it knows nothing of
@@ -481,6 +491,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [lossy-link-is-closed-for-too-many-gaps](lossy-link-is-closed-for-too-many-gaps.md): A fast link that loses a fifth of its packets is closed again and again
 - [lost-lock-refuses-everybodys-saves](lost-lock-refuses-everybodys-saves.md): One program's lost lock failed everybody's saves of that file
 - [lost-new-file-leaves-no-record](lost-new-file-leaves-no-record.md): A new file that was lost with its site left no record
+- [lost-pack-takes-commits-that-only-a-neighbour-had](lost-pack-takes-commits-that-only-a-neighbour-had.md): A lost pack takes the commits that only a neighbour had
 - [lost-pack-takes-every-sites-commits](lost-pack-takes-every-sites-commits.md): A lost pack takes every site's commits
 - [lost-save-blocks-the-next-save](lost-save-blocks-the-next-save.md): A save that was lost with its disks kept the next one from leaving its site
 - [lost-segment-goes-unnoticed](lost-segment-goes-unnoticed.md): A lone node served without its last saves if the last file of its log was gone
@@ -530,6 +541,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [mirror-puts-database-beside-anothers-log](mirror-puts-database-beside-anothers-log.md): A mirror put a database beside the log of another
 - [mirror-saves-into-another-sites-conflict-copy](mirror-saves-into-another-sites-conflict-copy.md): A mirror saved into a vessel's conflict copy
 - [mirror-saves-two-files-into-one](mirror-saves-two-files-into-one.md): A mirror saved two of the source's files into one
+- [mirror-takes-back-commits-in-renamed-folder](mirror-takes-back-commits-in-renamed-folder.md): A mirror brought edits but no deletes into a renamed folder
 - [mirror-takes-dismissed-loss-for-delete](mirror-takes-dismissed-loss-for-delete.md): A mirror takes a lost file whose record is closed for a deleted one
 - [mirror-takes-lost-file-for-deleted](mirror-takes-lost-file-for-deleted.md): A mirror took a file that its site had lost for one that somebody had deleted
 - [missing-fork-leaves-no-version](missing-fork-leaves-no-version.md): If a vessel settles a conflict and is lost before its bytes arrive, no version of the file is shown
@@ -734,6 +746,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rename-through-alias-leaves-old-working-directory](rename-through-alias-leaves-old-working-directory.md): `getcwd` keeps a folder's old name after a rename beneath another spelling
 - [rename-to-backup-hides-earlier-save](rename-to-backup-hides-earlier-save.md): A file that is saved and then renamed to a backup's name is missing until its bytes arrive
 - [rename-to-old-drops-another-sites-chmod](rename-to-old-drops-another-sites-chmod.md): A rename to `.old` drops another site's `chmod`
+- [rename-to-old-leaves-moved-file-in-the-open](rename-to-old-leaves-moved-file-in-the-open.md): A rename to `.old` leaves a file in the open that its owner has moved to a closed folder
 - [renamed-copy-leaves-name-missing](renamed-copy-leaves-name-missing.md): If a conflict copy is renamed before the primary has the original's bytes, the original's name is missing until they land
 - [renamed-copys-saves-show-under-originals-name](renamed-copys-saves-show-under-originals-name.md): A renamed copy's saves showed under the original's name
 - [renamed-database-leaves-commits-behind](renamed-database-leaves-commits-behind.md): A database that is renamed while open leaves its commits behind
@@ -749,6 +762,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [repairs-from-another-site-crawl](repairs-from-another-site-crawl.md): Repairs from another site stopped after the first thousand
 - [repeated-draft-opens-private-file](repeated-draft-opens-private-file.md): A restored site brings a deleted private file back into a folder that has been opened since
 - [repeated-setfacl-undoes-another-sites-chmod](repeated-setfacl-undoes-another-sites-chmod.md): Repeating an earlier `setfacl` undoes another site's `chmod`, and opens the file
+- [repeated-transaction-takes-quadratic-work](repeated-transaction-takes-quadratic-work.md): A transaction that was tried again after a rollback took quadratic work
 - [replaced-backup-becomes-new-file](replaced-backup-becomes-new-file.md): Replacing a backup within 2 s of deleting and rewriting its document can make it a new file, with no history
 - [replaced-file-leaves-directory-its-old-date](replaced-file-leaves-directory-its-old-date.md): At other sites, a directory whose date was once set keeps it when a file in it is replaced
 - [replaced-file-seems-to-move-back](replaced-file-seems-to-move-back.md): A save by replacement made a new file, just after the drawing had been renamed and replaced
@@ -871,6 +885,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [retiring-takes-word-of-third-sites-bucket](retiring-takes-word-of-third-sites-bucket.md): A retirement takes the word of a third site's bucket
 - [retried-overwrite-over-quota-empties-file](retried-overwrite-over-quota-empties-file.md): A program that tried a refused save again emptied the file
 - [retried-save-leaves-needless-copy](retried-save-leaves-needless-copy.md): A save by delete and create that is tried again after a crash leaves a needless copy
+- [retry-that-rolls-back-empties-file-on-full-disk](retry-that-rolls-back-empties-file-on-full-disk.md): A second try that rolls back empties the file on a full disk
 - [return-to-removed-directory-stalls-saves](return-to-removed-directory-stalls-saves.md): A vessel's return to a removed directory stalled the office's saves
 - [returning-node-bars-recovered-site](returning-node-bars-recovered-site.md): A node that a recovered site never knew stopped it for good
 - [returning-node-misses-samba-editor](returning-node-misses-samba-editor.md): An editor behind Samba replaced a version that it never saw, through a node that was down when it read the file
@@ -1047,6 +1062,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [strayed-edit-loses-its-trail](strayed-edit-loses-its-trail.md): An edit that has followed a script's rename could still be deleted without a copy
 - [stream-closed-after-rename-refuses-later-writes](stream-closed-after-rename-refuses-later-writes.md): A stream that is closed after its file was renamed refuses later writes under the old name
 - [stream-saved-beside-second-handle-is-lost](stream-saved-beside-second-handle-is-lost.md): A stream's flush and close save nothing while its workstation has a newer handle on it
+- [stream-that-was-read-cannot-be-deleted](stream-that-was-read-cannot-be-deleted.md): A stream whose new value had been read survived its delete
 - [streams-copy-empties-another-stream](streams-copy-empties-another-stream.md): A stream's conflict copy takes the room that another stream's save needs
 - [superseded-backup-brings-deleted-file-back](superseded-backup-brings-deleted-file-back.md): A superseded backup delivered a file that had since been deleted
 - [superseded-backup-repeats-its-saves](superseded-backup-repeats-its-saves.md): A superseded backup delivered saves that the fleet had long had

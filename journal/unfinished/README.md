@@ -1,12 +1,18 @@
 # Unfinished work
 
-**The gate is not passed:** [known losses and wrong answers](../../README.md#known-issues) remain, so no speed work has begun. Only [the voyage benchmark](../voyage.md) is built.
+[Known losses and wrong answers](../../README.md#known-issues) remain. Rank 1 of [the list](../bugs-at-a7fbd9a3.md#the-order) is done, and [the table of where the time goes](../where-the-time-goes.md) is made, at a tenth of the full size. Next:
+
+- The losses and holes that [the latest testers](../testers.md#since-030) found, and the two regressions of closed backups. Then rank 2.
+- Tests for the known issues that have none, and tests that count the work of the stalls in `tools/bench/stalls`.
+- Random checks against stock Samba and ext4. Those that exist compare with a model.
+- The checker's short seeds ten times in a row on a quiet machine, and a whole run that passes on a nearly full disk.
+- 100,000 new seeds of the simulator, with some at level 5 and some that raise the level. Of about 3,700 with units, 8 failed, three of them from [carried versions](../carried-versions.md).
 
 `kernel-hooks.patch` applies to a7acb7f7. It is [a cure by BPF](../hooks.md) that the test machine's kernel refused to load. Keep it, and do not merge it. Its other parts have landed.
 
 ## What the replacements still owe
 
-- **Arrivals:** 96 of 100,056 [new seeds](../new-seeds.md) fail, and most are not traced. The simulator still excuses third sites during an adoption. An import takes over twice as long as at 0ec16ca0, and nobody knows why.
+- **Arrivals:** 96 of 100,056 [new seeds](../new-seeds.md) fail, and most are not traced. The simulator still excuses third sites during an adoption. An import takes [1.3 times as long](../import-and-order.md) as at 0ec16ca0.
 - **Open files:** a silent node still changes rows, and `fs` still has circles of modules. `resume.rs` and `comeback.rs` stay, for fleets below level 5.
 - **Deletions:** `fs` with `file_state` has 22,355 lines of source (19,707 at 0ec16ca0), and `tree` 20,376 (16,108). Both were meant to shrink.
 - **Conflicts:** the counts of copies and records for the working month, LibreOffice and FreeCAD. A log's note should name its database's object, and not only its bytes.
