@@ -955,3 +955,11 @@ The reader found these faults in the runner, and mended them:
 | The reference's `is_committed_at`, for carried versions | Accepted, by a tester. It is looser only as far as `saving-one-part-takes-shapefiles-commit-back` demands, and the check on bytes is unchanged |
 | `nothing_finishes_writes_that_are_in_doubt` (`file_state/tests/doubt.rs`) | It demanded that a doubted length is set aside even after another handle has written and synced. That takes the other's save from the name (`doubted-length-takes-colleagues-save-along`). The other now writes before the doubt, or not at all. A new test demands the opposite for a later write. **For that case the demand is reversed:** the new length stays, as in 0.3.0 | **Not as strict,** by a tester, and accepted as a trade: a synced save must keep its name. But a later write was judged in every order of four events, and is now judged in four sequences, all with a sync. Nothing judges it unsynced, and no script shows the length that stays after a refused close. The same rule lets [half a rewrite keep the name](bugs/dropped-rewrite-keeps-name-beside-appender.md) |
 | `random-requests-take-effect-in-part` (new in 1aac4530, changed twice since) | It sets other attributes, no longer drops a client that deletes a stream, and takes a file's attributes as it finds them after any step on a stream | **Not as strict** as its first form, by a tester, and no earlier test is weaker for it. The last change excuses every attribute, though Samba has reason to change only the archive bit |
+
+## After the first isolated run
+
+| Test | Change | Verdict |
+|---|---|---|
+| `history_gives_way_oldest_first_…` | It saves again if a sweep has lifted the disk above 42 MiB free while the oldest version is still there | As strict, by a reader. It reads the free space first, as that reader asked |
+| Six older stories | Their temporary folder is on the story's own disk, and the runner gives them the risks that `lib.sh` accepts | As strict, by a reader |
+| The reference, for locks | It demands a wait only where the folder's mark is in the log, and was before the command | Still stricter than before it demanded any, by a reader |

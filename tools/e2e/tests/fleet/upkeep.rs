@@ -96,9 +96,10 @@ fn history_gives_way_oldest_first_and_all_of_it_before_a_save_is_refused() {
     // A disk of this size is tight with some 45 MiB free, and pressed with under 30.
     // Sweeping what nothing names can end that, and then it takes one more version.
     eventually("the oldest version to go", || {
+        let has_room = free_mib() > 42;
         if next > 0 && !stores(&lab, "bergen", 0) {
             return free_mib() > 50;
-        } else if free_mib() <= 42 {
+        } else if !has_room {
             return false;
         }
         let mib = if free_mib() > 70 { 16 } else { 4 };
