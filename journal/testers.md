@@ -62,5 +62,4 @@ It judged no Samba, NFS, tool or upgrade.
 - After two crashes while cut off, an earlier save may pass for the finishing of a half, and remove an empty copy.
 - `wait --site` at an office succeeded while that vessel still showed a locked shapefile's old parts.
 - The `seed` of 0.3.0 panics on data of level 6, and its `backup prune` runs on such backups.
-- When a story's namespace was killed with its nodes running, two nodes never ended. Each waited in the kernel for the answer to the `DESTROY` of its own mount, until that connection was aborted.
 - Not tried: NFS, `--windows-acls`, Samba 4.22, streams on a full disk, mirrors and buckets across the upgrade, and a site of two releases under load.

@@ -18,7 +18,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 
-## Open, and not reached (101)
+## Open, and not reached (102)
 
 - [adopting-site-calls-old-commits-tentative](adopting-site-calls-old-commits-tentative.md): After a takeover, a site called old commits `tentative` for a while
 - [backup-is-closed-again-by-later-rename](backup-is-closed-again-by-later-rename.md): A backup that its owner has opened is closed again
@@ -47,6 +47,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [folder-closed-above-open-file-guards-nothing](folder-closed-above-open-file-guards-nothing.md): Closing a folder does not guard a file that is already open in it
 - [folder-moved-into-unit-falls-behind](folder-moved-into-unit-falls-behind.md): Folder moved into unit falls behind
 - [full-bucket-is-never-freed](full-bucket-is-never-freed.md): Full bucket is never freed
+- [gate-that-is-killed-with-its-watchdog-never-ends](gate-that-is-killed-with-its-watchdog-never-ends.md): A gate that is killed with its node and its watchdog can never end
 - [installing-the-release-shuts-out-samba-clients](installing-the-release-shuts-out-samba-clients.md): Installing the release shuts out Samba's clients
 - [installing-the-release-stops-backups](installing-the-release-stops-backups.md): Installing the release stops backups
 - [kept-side-is-overwritten-without-record](kept-side-is-overwritten-without-record.md): Kept side is overwritten without record
