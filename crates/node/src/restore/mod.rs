@@ -526,7 +526,8 @@ impl Restorer<'_> {
     ) -> Result<(), String> {
         let contents: Vec<_> = bodies.into_iter().filter_map(Body::bytes_apart).collect();
         self.node.site.secure_all(&contents, Purpose::Save).await.map_err(|error| error.to_string())?;
-        self.node.carry_out(self.caller, plan).await
+        // A restored file is no temporary one. As a draft it could be caught by a backup, and be made a second time.
+        self.node.carry_out(self.caller, Plan { is_final: true, ..plan }).await
     }
 
     fn leave_out(&mut self, path: &[Name], excuse: &str) {

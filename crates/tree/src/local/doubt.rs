@@ -10,7 +10,7 @@
 //!
 //! - when the site has all that its peers hold of its own entries, and none covers the draft;
 //! - when a call [changes](super::overtaken) the draft, or depends on it;
-//! - when any bytes have been lost since, as the draft may have the newest that are left.
+//! - when bytes have been lost since, and the draft [may have the newest that are left](super::last_bytes).
 //!
 //! What is sealed is [confined](super::confine), and a [new file](super::repeat) or [a copy of half a save](super::halves) is deleted again if word of that comes later.
 //!
@@ -23,6 +23,7 @@ use hawser_model::{Body, Lamport, Moment, ObjectId, Origin, Place, Sealed, Seen,
 use hawser_rules::is_backup_of;
 use serde::{Deserialize, Serialize};
 
+use super::last_bytes::Caught;
 use super::sketch::Before;
 use super::{Draft, Journal};
 use crate::shown::face::{DRAFT, Face};
@@ -69,10 +70,14 @@ impl Hindsight {
         self.forgotten.iter().any(|last| last.origin == version.origin && version.serial <= last.serial)
     }
 
-    /// Whether a draft has been sealed before, and nothing has been lost that it could make up for.
+    /// Whether a draft has been sealed before, and nothing at all has been lost since. This is for another site's draft,
+    /// whose files are not here to be looked at.
     pub fn can_spare(&self, draft: &DraftInDoubt) -> bool {
-        self.sealed.iter().any(|(origin, sealed)| sealed.covers(*origin, draft.changed, draft.was_open))
-            && !(draft.has_bytes && self.last_loss > draft.since)
+        self.covers(draft.changed, draft.was_open) && !(draft.has_bytes && self.last_loss > draft.since)
+    }
+
+    fn covers(&self, change: Moment, was_open: bool) -> bool {
+        self.sealed.iter().any(|(origin, sealed)| sealed.covers(*origin, change, was_open))
     }
 }
 
@@ -83,15 +88,24 @@ impl View<'_> {
     }
 
     fn doubt(&self, id: DraftId, draft: &Draft) -> DraftInDoubt {
-        let is_saved = |face: Face| face.body.bytes_apart().is_some() && self.branch_of(face.seen).is_none();
         DraftInDoubt {
             id,
             objects: draft.objects.clone(),
-            has_bytes: draft.objects.iter().flat_map(|id| self.record(*id).faces(*id)).any(is_saved),
+            has_bytes: self.saves_in(draft).next().is_some(),
             changed: draft.changed,
             was_open: draft.was_open,
             since: self.in_doubt_since(),
         }
+    }
+
+    /// The versions with bytes that a draft has made, each with the id that its file had then.
+    fn saves_in(&self, draft: &Draft) -> impl Iterator<Item = (Face, ObjectId)> {
+        let faces = draft.objects.iter().flat_map(|id| {
+            let record = self.record(*id);
+            let former_id = record.sketch.iter().flat_map(|it| &it.slots).find_map(|slot| slot.former_id);
+            record.faces(*id).into_iter().map(move |face| (face, former_id.unwrap_or(*id)))
+        });
+        faces.filter(|(face, _)| face.body.bytes_apart().is_some() && self.branch_of(face.seen).is_none())
     }
 
     pub(super) fn in_doubt_since(&self) -> Lamport {
@@ -127,7 +141,13 @@ impl View<'_> {
 
     /// The drafts in doubt that can be spared, and those that are to be sealed now.
     fn sort_drafts(&self, hindsight: &Hindsight, has_heard: bool) -> (Vec<(DraftId, Draft)>, Vec<DraftId>) {
-        let can_spare = |(id, draft): &(DraftId, Draft)| hindsight.can_spare(&self.doubt(*id, draft));
+        let (is_needed, since) = (self.may_make_up_for_loss(hindsight), self.in_doubt_since());
+        let can_spare = |(_, draft @ Draft { changed, was_open, .. }): &(DraftId, Draft)| {
+            hindsight.covers(*changed, *was_open)
+                && !self.saves_in(draft).any(|(face, original)| {
+                    is_needed(Caught { face: &face, original, changed: *changed, since })
+                })
+        };
         let (spare, others): (Vec<_>, Vec<_>) = self.drafts_in_doubt().into_iter().partition(can_spare);
         (spare, others.into_iter().filter(|_| has_heard).map(|(id, _)| id).collect())
     }

@@ -10,6 +10,7 @@ use hawser_model::{Body, Lamport, Level, Moment, ObjectId, Origin, Seen};
 use serde::{Deserialize, Serialize};
 
 use super::edit::Edit;
+use super::last_bytes::Caught;
 use super::unfinished::SetAside;
 use super::{Hindsight, Journal};
 use crate::shown::face::Face;
@@ -45,7 +46,7 @@ impl View<'_> {
         // That word waits for every file that was open. An empty copy has no bytes to lose, so its own file's next save will do.
         let is_needless = match is_empty {
             true => was_closed || self.was_saved_since(half),
-            false => was_closed && hindsight.last_loss <= half.since,
+            false => was_closed && !self.may_be_all_that_is_left(half, hindsight),
         };
         let is_coming = |id| self.record(id).incoming().next().is_some() || self.record(id).is_held_back();
         let copy = self.reissued(half.copy.seen).object;
@@ -53,6 +54,16 @@ impl View<'_> {
             && self.record(copy).draft().is_none()
             && !self.is_under_lock(copy)
             && !half.of.iter().map(|(file, _)| *file).chain([copy]).any(is_coming)
+    }
+
+    fn may_be_all_that_is_left(&self, half: &Half, hindsight: &Hindsight) -> bool {
+        let &Half { copy: ref face, changed, since, .. } = half;
+        match half.of {
+            Some((original, _)) => {
+                self.may_make_up_for_loss(hindsight)(Caught { face, original, changed, since })
+            }
+            None => hindsight.last_loss > since,
+        }
     }
 
     /// Whether the life that was writing the file went on to log other bytes for it.

@@ -5,7 +5,7 @@
 //! If it does seal one again, that is to the rules a second site making the same change: equal bytes merge, and
 //! anything else is kept as a conflict.
 
-use hawser_model::{Lamport, ObjectId, Origin, Seen};
+use hawser_model::{Lamport, ObjectId, Origin, Seen, VersionId};
 
 use crate::local::sketch::Before;
 use crate::shown::record::Record;
@@ -32,10 +32,14 @@ impl View<'_> {
 
     /// Whether this site had forgotten a version of its own. It then came like another site's, unannounced.
     pub(super) fn has_returned(&self, seen: Seen) -> bool {
-        let last_serial = || load::<u64>(self.rows, Table::Meta, life_key(seen.version.origin));
         seen.version.origin != self.origin()
-            && (last_serial().is_none_or(|last| last < seen.version.serial)
+            && (self.last_id_of(seen.version.origin).is_none_or(|last| last.serial < seen.version.serial)
                 || self.rows.get(Table::Reissued, key_of(seen).as_ref()).is_some())
+    }
+
+    /// The last id that these rows gave out in an earlier life.
+    pub(super) fn last_id_of(&self, origin: Origin) -> Option<VersionId> {
+        load(self.rows, Table::Meta, life_key(origin)).map(|serial| VersionId { origin, serial })
     }
 }
 

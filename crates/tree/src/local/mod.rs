@@ -16,6 +16,7 @@ mod edit;
 mod halves;
 mod hold;
 mod import;
+mod last_bytes;
 mod last_save;
 pub(crate) mod layers;
 mod life;

@@ -12,6 +12,7 @@ use hawser_model::{Action, Added, Lamport, Moment, ObjectId, Op, Origin, Passage
 use hawser_rules::{Branch, Note, NoteKind, Object};
 use serde::{Deserialize, Serialize};
 
+use super::last_bytes::Caught;
 use super::{Draft, Hindsight, Journal};
 use crate::shown::face::{DRAFT, Face};
 use crate::storage::{Table, load};
@@ -249,11 +250,16 @@ impl Tree<'_> {
     /// Call it once all of this site's own files that are going to come back are shown.
     pub(super) fn settle_repeats(&mut self, hindsight: &Hindsight, journal: &mut dyn Journal) {
         let view = self.view();
-        let (due, later): (Vec<_>, Vec<_>) =
+        let (mut due, later): (Vec<_>, Vec<_>) =
             view.repeats().into_iter().partition(|repeat| view.can_settle(repeat, hindsight));
+        {
+            let is_needed = view.may_make_up_for_loss(hindsight);
+            due.retain(|&Repeat { ref face, original, changed, since, .. }| {
+                !is_needed(Caught { face, original, changed, since })
+            });
+        }
         self.put_repeats(&later);
-        // After a loss it may have the newest bytes that are left.
-        for repeat in due.into_iter().filter(|repeat| hindsight.last_loss <= repeat.since) {
+        for repeat in due {
             let corrections =
                 [self.view().corrections(&repeat), self.view().move_to_original(&repeat)].concat();
             if self.view().is_needless(&repeat, hindsight) {

@@ -147,6 +147,72 @@ fn a_draft_is_kept_wherever_the_save_that_came_of_it_was_lost() {
     }
 }
 
+/// The disks go just after word of one more file has left, as they nearly always do.
+fn restored_after_a_loss(caught: &[Act], then: &[Act], forgets: bool) -> Story {
+    let story = Story::after(&[write("a", "old")]).begin(SKARV, caught).step(Step::Backup(SKARV));
+    let story = story.at(SKARV, then).settle();
+    let story = if forgets { story.step(Step::KeepNothing).settle().forget(true) } else { story };
+    story.at(SKARV, &[write("note", "lost")]).step(Step::Talk(SKARV, BERGEN)).step(Step::Lose(SKARV))
+}
+
+#[test]
+fn the_loss_of_another_file_is_no_reason_to_repeat_a_save() {
+    let replace = |text: &str| vec![write("t", text), mv("t", "a")];
+    let stories = [
+        (vec![write("f", "new")], vec![], vec!["a=old", "f=new"]),
+        (vec![write("f", "new")], vec![write("f", "newer")], vec!["a=old", "f=newer"]),
+        (vec![write("f", "new")], vec![mv("f", "g")], vec!["a=old", "g=new"]),
+        (replace("new"), replace("newer"), vec!["a=newer"]),
+        (vec![Act::Open("a".into()), Act::Close("new".into())], vec![Act::Release], vec!["a=new"]),
+    ];
+    for (caught, then, tree) in stories {
+        for (forgets, cannot_wait) in [(false, false), (true, false), (false, true)] {
+            println!("{caught:?}, then {then:?}; forgets: {forgets}, cannot wait: {cannot_wait}");
+            let story = restored_after_a_loss(&caught, &then, forgets);
+            let story = if cannot_wait { story.step(Step::Seal(SKARV)) } else { story };
+            story.settle().shows(BERGEN, &tree).shows(SKARV, &tree);
+        }
+    }
+}
+
+#[test]
+fn nor_to_bring_back_a_file_that_has_been_deleted_and_forgotten() {
+    for (caught, name) in [(vec![write("f", "new")], "f"), (vec![write("t", "new"), mv("t", "a")], "a")] {
+        let tree: &[&str] = if name == "a" { &[] } else { &["a=old"] };
+        let story = Story::after(&[write("a", "old")]).begin(SKARV, &caught).step(Step::Backup(SKARV));
+        let story = story.settle().at(SKARV, &[rm(name), write("z", "later")]).settle();
+        let story = story
+            .at(SKARV, &[rm("z")])
+            .settle()
+            .step(Step::KeepNothing)
+            .settle()
+            .forget(true)
+            .at(SKARV, &[write("note", "lost")]);
+        story.step(Step::Talk(SKARV, BERGEN)).step(Step::Lose(SKARV)).settle().shows(BERGEN, tree);
+    }
+}
+
+/// The bytes are moved to another file, which is lost, and their name is used again. An empty file cannot be lost.
+#[test]
+fn a_draft_is_kept_if_its_bytes_were_lost_in_another_file_while_its_own_went_on() {
+    for (to, is_logged_first, is_changed) in [
+        ("a", true, false),
+        ("a", false, true),
+        ("g", false, false),
+        ("g", false, true),
+        ("f.bak", false, true),
+    ] {
+        let story = Story::after(&[write("a", "old")]).begin(SKARV, &[write("f", "first")]);
+        let story = story.step(Step::Backup(SKARV));
+        let story = if is_logged_first { story.at(SKARV, &[]) } else { story };
+        let mut then = vec![mv("f", to), write("f", "")];
+        then.extend(is_changed.then(|| write(to, "second")));
+        let story = story.at(SKARV, &then).step(Step::Talk(SKARV, BERGEN)).step(Step::Lose(SKARV)).settle();
+        let shown = story.0.shown(BERGEN).listing();
+        assert!(shown.iter().any(|line| line.ends_with("=first")), "{then:?}: {shown:?}");
+    }
+}
+
 /// Like [`restored`], but the site seals its drafts before it hears that it had done so. Lunde knows nothing of that.
 fn repeated(site: usize, caught: &[Act], then: &[Act]) -> Story {
     let story = Story::after(&[write("a", "old")]).begin(site, caught).step(Step::Backup(site));

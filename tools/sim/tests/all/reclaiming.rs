@@ -28,7 +28,7 @@ impl Story {
     }
 
     /// Has all that is outlived forgotten. Unless it `has_swept`, Terne still has the log from before.
-    fn forget(self, has_swept: bool) -> Self {
+    pub fn forget(self, has_swept: bool) -> Self {
         let story = self.tidy(&[SKARV, TERNE, LUNDE]).tidy(&[BERGEN]).settle();
         if has_swept { story.tidy_all() } else { story }
     }
