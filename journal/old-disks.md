@@ -138,7 +138,7 @@ It sends a change a second time if it cannot wait or does not find out:
 - After the backup it had started again or changed its leader five times, working in between, before it sent the change.
 - Its nodes have been superseded, and the receiver has waited 15 s for the bytes of another save of that site's. Or a save needs the room of what was deleted or replaced.
 - The first sites that it reaches have not heard of the change, or it is the primary and reaches none within 6 s.
-- Any save in the fleet has been lost since the backup, or seems to be, so that the backup may have the newest bytes that are left.
+- Any save in the fleet has been lost since the backup, or seems to be, so that the backup may have the newest bytes that are left. [Since 0.4.0](bugs/unrelated-loss-repeats-caught-saves.md) most losses of other files do not count.
 
 The change then meets the first as another site's would. If the file was changed again, there may be one conflict copy, or a record, and a file may be back although it was deleted since.
 The site takes all that back once it has heard of the first, and has the newer bytes. A site that still lacks those may show a new file in neither version until they come. These stay:
