@@ -963,3 +963,9 @@ The reader found these faults in the runner, and mended them:
 | `history_gives_way_oldest_first_…` | It saves again if a sweep has lifted the disk above 42 MiB free while the oldest version is still there | As strict, by a reader. It reads the free space first, as that reader asked |
 | Six older stories | Their temporary folder is on the story's own disk, and the runner gives them the risks that `lib.sh` accepts | As strict, by a reader |
 | The reference, for locks | It demands a wait only where the folder's mark is in the log, and was before the command | Still stricter than before it demanded any, by a reader |
+
+## A copy that is made while the fleet settles
+
+| Test | Change | Verdict |
+|---|---|---|
+| The checker's survey, for `Convergence` | It demanded that everything be committed after one `hawser wait` at each site. A wait answers for what was there when it began, and a site [makes some conflict copies during it](bugs/wait-ends-before-strayed-edits-copy.md). If the survey finds a conflict copy tentative, it now runs one wait and reads that copy's state again. It never does so twice, and every other name is judged as it was first read. A copy that is stuck fails as before. The judge, the load, the seed and the limits are unchanged. **What it gives up:** it cannot tell how old a copy is, so an older one gets that wait too | None yet |

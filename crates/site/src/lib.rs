@@ -34,6 +34,7 @@ mod samba_notes;
 mod seed;
 mod start;
 mod stopwatch;
+mod strays;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod trust;

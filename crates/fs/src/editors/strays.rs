@@ -14,21 +14,14 @@ use hawser_tree::{At, Companion, Witness, is_lock_name};
 
 use crate::FileSystem;
 use crate::editors::{Address, Editor};
-use crate::file_system::now;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
-const MOST_AT_ONCE: usize = 256;
 
 pub(crate) async fn copy_strayed_edits(site: Site) {
     site.ready().await;
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
-        let rows = site.view();
-        let strays = hawser_site::blocking(move || rows.tree().strays(now())).await;
-        for records in strays.chunks(MOST_AT_ONCE) {
-            // What is refused is found again.
-            drop(site.execute(Command::CopyStrays(records.to_vec())).await);
-        }
+        site.copy_strays().await;
     }
 }
 

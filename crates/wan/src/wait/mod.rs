@@ -170,6 +170,8 @@ impl Wan {
         if sites.len() > 1 {
             self.await_shown(&sites, progress).await;
         }
+        // What has just arrived may belong in a conflict copy that only this site can make.
+        self.0.site.copy_strays().await;
         self.0.site.settle().await;
         self.await_being_current(progress).await;
         tracing::debug!("a wait has ended");

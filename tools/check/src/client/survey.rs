@@ -15,12 +15,13 @@ use super::{Post, bookkeeper, clerk};
 use crate::history::{Entry, Error, Op, Outcome, Pattern};
 use crate::layout::{
     COMMON, Collection, DISPUTED_DOCUMENTS, Dial, FLEET_FILE, Fleet, LOCKED_DOCUMENTS, QUARANTINE, RECOVERED,
-    ROOT, SHARED_DOCUMENTS, TENANTS, archive, disputed_document, home, is_open_log, locked_document, notes,
-    open_log, parent_of, shared_document,
+    ROOT, SHARED_DOCUMENTS, TENANTS, archive, disputed_document, home, is_conflict_copy, is_open_log,
+    locked_document, notes, open_log, parent_of, shared_document,
 };
 
 /// No run makes a tree nearly so deep, so this is where a cycle ends.
 const DEEPEST: usize = 200;
+const COPY_PATIENCE_SECONDS: &str = "60";
 
 /// Makes the layout. Every site must have it before any client starts.
 pub fn prepare(post: &Post, fleet: &Fleet) -> Result<()> {
@@ -90,10 +91,27 @@ pub fn survey(post: &Post) -> Result<()> {
                 walk(top, directory, &mut tree)?;
             }
         }
+        await_late_copies(post, top, &mut tree)?;
         Ok(Outcome::Tree(tree))
     });
     session.ask(Op::Status, &["status", "--json"], Outcome::Status);
     session.ask(Op::Conflicts, &["conflicts", "--json"], Outcome::Conflicts);
+    Ok(())
+}
+
+/// A site may make a conflict copy of an edit as that arrives, and so during the waits that settle the fleet. A wait answers only for
+/// what was there when it began. So a copy that is not committed is judged after one that has begun since it was seen. Nothing else is.
+fn await_late_copies(post: &Post, top: &Path, tree: &mut BTreeMap<String, Entry>) -> Result<(), Error> {
+    let is_tentative = |entry: &Entry| entry.state.as_deref() == Some("tentative");
+    let late =
+        Vec::from_iter(tree.iter_mut().filter(|(path, it)| is_conflict_copy(path) && is_tentative(it)));
+    if !late.is_empty() {
+        // It also fails for a missing version of any other file. The copies' states say whether it has done its work.
+        _ = post.hawser(&["wait", "--timeout", COPY_PATIENCE_SECONDS]);
+    }
+    for (path, entry) in late {
+        entry.state = Some(state_of(&top.join(path)).map_err(|error| Error::from(error).during(path))?);
+    }
     Ok(())
 }
 

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{self, Child, Command};
 use std::{env, fs, thread};
 
-use hawser_e2e::{PATIENCE, Site, Topology, fleet, hawser_binary, privileged, sh};
+use hawser_e2e::{Lab, Link, PATIENCE, Site, Topology, fleet, hawser_binary, privileged, sh};
 
 const CHECKER: &str = env!("CARGO_BIN_EXE_hawser-check");
 
@@ -75,33 +75,66 @@ fn a_program_that_never_syncs_is_caught() {
     assert!(!passed && account.contains("BROKEN") && account.contains("PowerLoss"), "{account}");
 }
 
+/// Runs a client of the checker at each of `nodes`, side by side.
+fn at_each(lab: &Lab, records: &Path, nodes: &[&str], words: &str) {
+    let start = |node: &&str| {
+        let mut client = Command::new(CHECKER);
+        client.args(words.split(' ')).args(["--node", node]).arg("--mount").arg(lab.mount(node));
+        client.arg("--record").arg(records.join(node)).arg("--hawser").arg(hawser_binary()).spawn().unwrap()
+    };
+    let clients: Vec<Child> = nodes.iter().map(start).collect();
+    clients.into_iter().for_each(|mut client| assert!(client.wait().unwrap().success()));
+}
+
+/// Whether the records keep every promise, and the account of them.
+fn verify(records: &Path) -> (bool, String) {
+    let verdict = Command::new(CHECKER).arg("verify").arg(records).output().unwrap();
+    (verdict.status.success(), String::from_utf8_lossy(&verdict.stdout).into_owned())
+}
+
 #[test]
 fn clients_started_by_hand_make_a_history_that_can_be_judged() {
     if !privileged() {
         return;
     }
     let lab = fleet(Topology::new([Site::new("shore"), Site::new("ship")]));
-    let (records, hawser) = (tempfile::tempdir().unwrap(), hawser_binary());
-    let at_each = |nodes: &[&str], words: &str| {
-        let start = |node: &&str| {
-            let mut client = Command::new(CHECKER);
-            client.args(words.split(' ')).args(["--node", node]).arg("--mount").arg(lab.mount(node));
-            client
-                .arg("--record")
-                .arg(records.path().join(node))
-                .arg("--hawser")
-                .arg(&hawser)
-                .spawn()
-                .unwrap()
-        };
-        let clients: Vec<Child> = nodes.iter().map(start).collect();
-        clients.into_iter().for_each(|mut client| assert!(client.wait().unwrap().success()));
+    let records = tempfile::tempdir().unwrap();
+    let step = |nodes: &[&str], words: &str| {
+        at_each(&lab, records.path(), nodes, words);
         lab.settle(PATIENCE).unwrap();
     };
-    at_each(&["shore-1"], "prepare --site shore=1 --site ship=1");
-    at_each(&["shore-1", "ship-1"], "work --seconds 10");
-    at_each(&["shore-1", "ship-1"], "survey");
+    step(&["shore-1"], "prepare --site shore=1 --site ship=1");
+    step(&["shore-1", "ship-1"], "work --seconds 10");
+    step(&["shore-1", "ship-1"], "survey");
 
-    let verdict = Command::new(CHECKER).arg("verify").arg(records.path()).output().unwrap();
-    assert!(verdict.status.success(), "{}", String::from_utf8_lossy(&verdict.stdout));
+    let (passed, account) = verify(records.path());
+    assert!(passed, "{account}");
+}
+
+/// The ship makes the copy once the shore's edit has arrived. The trees are equal as soon as the shore has it, which is
+/// half a round trip before the ship hears of the commit.
+#[test]
+fn a_copy_that_is_made_while_the_fleet_settles_ends_committed() {
+    if !privileged() {
+        return;
+    }
+    let lab = fleet(Topology::new([Site::new("shore"), Site::new("ship")]));
+    let (records, fuzz) = (tempfile::tempdir().unwrap(), |node| lab.mount(node).join("check/fuzz"));
+    at_each(&lab, records.path(), &["shore-1"], "prepare --site shore=1 --site ship=1");
+    sh(fuzz("shore-1"), "echo built >hull.dwg");
+    lab.settle(PATIENCE).unwrap();
+
+    lab.cut("ship").unwrap();
+    sh(fuzz("shore-1"), "echo edited ashore >hull.dwg");
+    let save_slowly = "import os, time; open('hull.dwg').read(); open('hull.tmp', 'w').write('at sea'); \
+        os.rename('hull.dwg', 'hull.previous'); time.sleep(6); os.rename('hull.tmp', 'hull.dwg')";
+    sh(fuzz("ship-1"), &format!("python3 -c \"{save_slowly}\""));
+    lab.reshape("ship", Link { round_trip_ms: 2000, ..Link::UNSHAPED }).unwrap();
+    lab.heal("ship").unwrap();
+    lab.settle(PATIENCE).unwrap();
+    at_each(&lab, records.path(), &["shore-1", "ship-1"], "survey");
+
+    let (passed, account) = verify(records.path());
+    assert!(passed, "{account}");
+    sh(fuzz("ship-1"), "grep -q ashore 'hull (conflict'*");
 }
