@@ -123,7 +123,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unreadable-object-is-never-repaired](unreadable-object-is-never-repaired.md): Unreadable object is never repaired
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (1026)
+## Fixed (1027)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -1133,6 +1133,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [wait-at-heir-skips-history-behind-paused-link](wait-at-heir-skips-history-behind-paused-link.md): After a handover, `wait` leaves out the history behind a paused link
 - [wait-at-heir-skips-history-behind-third-site](wait-at-heir-skips-history-behind-third-site.md): After a handover, `wait` leaves out the history of an old primary behind a third site
 - [wait-at-primarys-twin-strands-save](wait-at-primarys-twin-strands-save.md): `hawser wait` at one of two copies of the primary returns while a save is only there
+- [wait-ends-before-strayed-edits-copy](wait-ends-before-strayed-edits-copy.md): A wait ends before a strayed edit has its copy, and the checker called that copy stuck
 - [wait-for-office-waits-for-absent-vessel](wait-for-office-waits-for-absent-vessel.md): A wait for an office waited for a vessel at sea
 - [wait-passes-over-files-under-mount](wait-passes-over-files-under-mount.md): `wait` succeeds while the mount hides saved files
 - [wait-passes-over-missing-versions](wait-passes-over-missing-versions.md): `wait` succeeded although a version was missing, and `import` was silent on links and flags

@@ -20,4 +20,4 @@ The lab then waits for equal digests, and those are equal half a round trip befo
 
 **Fix.** A wait has the copies made that are due, before it ends (`site/src/strays.rs`). The survey judges a tentative conflict copy after one wait that began after it saw the copy: see [the change](../test-changes.md#a-copy-that-is-made-while-the-fleet-settles).
 **Cost.** One scan of a list that is nearly always empty, for each wait.
-**Test.** `tests/defects/between-sites/wait-ends-before-strayed-edits-copy.sh`, and `fleets::a_copy_that_is_made_while_the_fleet_settles_ends_committed`, which gives CI's failure on a link of two seconds.
+**Test.** `tests/defects/between-sites/wait-ends-before-strayed-edits-copy.sh`, and `fleets::a_copy_that_is_made_while_the_fleet_settles_ends_committed`, on a link of two seconds. Before the fix that gave the very failure of CI in about half of its runs, once with differing trees too. With only the product mended it still did.

@@ -111,30 +111,32 @@ fn clients_started_by_hand_make_a_history_that_can_be_judged() {
     assert!(passed, "{account}");
 }
 
-/// The ship makes the copy once the shore's edit has arrived. The trees are equal as soon as the shore has it, which is
-/// half a round trip before the ship hears of the commit.
+/// The ship makes the copy once the office's edit has arrived, which is the last thing that any site waits for. The trees are equal
+/// as soon as the others have the copy, and the ship hears of its commit only half a round trip later.
 #[test]
 fn a_copy_that_is_made_while_the_fleet_settles_ends_committed() {
     if !privileged() {
         return;
     }
-    let lab = fleet(Topology::new([Site::new("shore"), Site::new("ship")]));
+    let lab = fleet(Topology::new(["shore", "office", "ship"].map(Site::new)));
     let (records, fuzz) = (tempfile::tempdir().unwrap(), |node| lab.mount(node).join("check/fuzz"));
-    at_each(&lab, records.path(), &["shore-1"], "prepare --site shore=1 --site ship=1");
+    at_each(&lab, records.path(), &["shore-1"], "prepare --site shore=1 --site office=1 --site ship=1");
     sh(fuzz("shore-1"), "echo built >hull.dwg");
     lab.settle(PATIENCE).unwrap();
 
-    lab.cut("ship").unwrap();
-    sh(fuzz("shore-1"), "echo edited ashore >hull.dwg");
+    lab.cut("office").unwrap();
+    sh(fuzz("office-1"), "seq 100000 >hull.dwg");
     let save_slowly = "import os, time; open('hull.dwg').read(); open('hull.tmp', 'w').write('at sea'); \
         os.rename('hull.dwg', 'hull.previous'); time.sleep(6); os.rename('hull.tmp', 'hull.dwg')";
     sh(fuzz("ship-1"), &format!("python3 -c \"{save_slowly}\""));
+    lab.wait("ship", &["--site", "shore"], PATIENCE).unwrap();
     lab.reshape("ship", Link { round_trip_ms: 2000, ..Link::UNSHAPED }).unwrap();
-    lab.heal("ship").unwrap();
+    lab.heal("office").unwrap();
     lab.settle(PATIENCE).unwrap();
-    at_each(&lab, records.path(), &["shore-1", "ship-1"], "survey");
+    at_each(&lab, records.path(), &["shore-1", "office-1", "ship-1"], "survey");
 
-    let (passed, account) = verify(records.path());
-    assert!(passed, "{account}");
-    sh(fuzz("ship-1"), "grep -q ashore 'hull (conflict'*");
+    // No client has worked, so the history as a whole does not pass.
+    let (_, account) = verify(records.path());
+    assert!(account.contains("final entries") && !account.contains("Convergence"), "{account}");
+    sh(fuzz("ship-1"), "grep -qx 100000 'hull (conflict'*");
 }
