@@ -62,7 +62,7 @@ pub use bytes::{
 pub use census::{Breakdown, Growing, OverQuota, Quota, Sums};
 pub use changes::{Applied, Cache, Change, Changes};
 pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
-pub use locks::{Family, Fence, Holder, Lock, LostLock, Mode};
+pub use locks::{Family, Fence, Foresight, Holder, Lock, LostLock, Mode, Span};
 pub use order::Found;
 use order::{Answer, Order, Stamped};
 pub use planted::with_planted_fault;
@@ -303,7 +303,8 @@ impl Site {
     }
 
     async fn submit_as(&self, order: Order, cargo: Cargo, handling: Handling) -> Answer {
-        tracing::trace!(call = ?order.call(), "asking for a round");
+        let is_lock = matches!(order, Order::Hold(..) | Order::HoldInTurn(..));
+        tracing::trace!(is_lock, call = ?order.call(), "asking for a round");
         let (at, stopwatch_ms) = (SystemTime::now().into(), self.stopwatch().as_millis() as u64);
         let stamped = Stamped { by: self.0.node, at, stopwatch_ms, order, cargo };
         let Some(stamped) = self.try_out(stamped).await else { return Answer::POISON };

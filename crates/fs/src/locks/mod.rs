@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use hawser_file_state::Event;
 use hawser_model::Place;
-use hawser_site::{Family, Lock, Mode, Site};
+use hawser_site::{Family, Foresight, Lock, Mode, Site};
 use hawser_tree::Companion;
 use tokio::time::timeout;
 
@@ -98,9 +98,9 @@ impl FileSystem {
         let is_granted = match self.take_slot(&file, &lock, database.is_some(), wait).await {
             None => false,
             Some(Taken::Wholly) => true,
-            Some(Taken::No) => self.lock_in_site(&file, &lock, wait).await,
+            Some(Taken::No) => self.lock_in_site(&handle, &lock, wait).await,
             Some(Taken::Here(slot)) => {
-                let is_granted = self.lock_in_site(&file, &lock, wait).await;
+                let is_granted = self.lock_in_site(&handle, &lock, wait).await;
                 if is_granted {
                     slot.keep();
                 }
@@ -137,13 +137,13 @@ impl FileSystem {
     }
 
     /// Returns whether the site log has granted `lock`.
-    async fn lock_in_site(&self, file: &OpenFile, lock: &Lock, wait: bool) -> bool {
+    async fn lock_in_site(&self, handle: &Handle, lock: &Lock, wait: bool) -> bool {
         let site = &self.0.site;
         if wait {
             site.lock(lock.clone()).await;
             return true;
         }
-        if site.try_lock(lock.clone()).await.is_ok() {
+        if site.try_lock_with(lock.clone(), self.foresight_to_lock(handle, lock)).await.is_ok() {
             return true;
         }
         // A handle's locks end at its release, and `close` returns without waiting for that. So
@@ -151,7 +151,7 @@ impl FileSystem {
         if lock.family == Family::Flock {
             let _ = timeout(RELEASE_GRACE, site.until_free(lock)).await;
         }
-        drop(file.releasing.write().await);
+        drop(handle.file.releasing.write().await);
         site.seems_free(lock) && site.try_lock(lock.clone()).await.is_ok()
     }
 
@@ -211,7 +211,8 @@ impl FileSystem {
         if !site.has_room_for(&lock, true).await {
             return Err(Errno::NOLCK);
         }
-        self.save_and_unlock(&handle, lock.family, lock.owner, lock.range).await?;
+        let foresight = self.foresight_to_unlock(&handle, &lock);
+        self.save_and_unlock(&handle, lock.family, lock.owner, lock.range, foresight).await?;
         // Windows programs lock and unlock ranges in the middle of a save.
         if handle.of_samba().is_none() {
             let mut state = file.state.lock().await;
@@ -232,6 +233,7 @@ impl FileSystem {
         family: Family,
         owner: u64,
         range: RangeInclusive<u64>,
+        foresight: Option<Foresight>,
     ) -> Result<()> {
         let saved = self.save_for_others(&handle.file, Some(handle)).await;
         let saved = saved.and(self.save_log_behind(&handle.file, &range).await);
@@ -245,7 +247,7 @@ impl FileSystem {
             self.leave_index(&handle.file, owner, &range).await;
             handle.file.slots.release(owner, &range);
         }
-        self.0.site.unlock(handle.file.ino, family, owner, range).await;
+        self.0.site.unlock_with(handle.file.ino, family, owner, range, foresight).await;
         self.finish_unlocked(&handle.file).await;
         self.forget_idle_database(&handle.file).await;
         saved
@@ -257,7 +259,7 @@ impl FileSystem {
             handle.file.lock_owners.lock().extract_if(|_, through| *through == handle.id).collect();
         for ((family, owner), _) in owners {
             // The writers' own closes will report a failure.
-            let _ = self.save_and_unlock(handle, family, owner, 0..=u64::MAX).await;
+            let _ = self.save_and_unlock(handle, family, owner, 0..=u64::MAX, None).await;
         }
     }
 

@@ -104,7 +104,7 @@ impl FileSystem {
         let locked = handle.file.lock_owners.lock().remove(&(Family::Posix, owner)).is_some();
         if locked {
             let saved = saved.and(self.hand_over_database(&handle.file).await);
-            saved.and(self.save_and_unlock(&handle, Family::Posix, owner, 0..=u64::MAX).await)
+            saved.and(self.save_and_unlock(&handle, Family::Posix, owner, 0..=u64::MAX, None).await)
         } else {
             saved
         }

@@ -122,7 +122,11 @@ impl FileSystem {
         let mut numbers =
             if for_all_numbers { self.0.site.view().tree().numbers_of(own) } else { Vec::new() };
         numbers.retain(|other| *other != own);
-        self.call_about(state, numbers.into_iter().chain([own]).map(|ino| Call::Release { ino, node })).await;
+        // The hold of an unlinked file has gone with it, as that of SQLite's journal does at each commit.
+        let rows = self.0.site.view();
+        numbers.extend((!rows.tree().was_unlinked(own) || rows.stat(own).is_ok()).then_some(own));
+        drop(rows);
+        self.call_about(state, numbers.into_iter().map(|ino| Call::Release { ino, node })).await;
         held_save.into_iter().for_each(|save| self.note_final_version(own, save));
         Ok(())
     }

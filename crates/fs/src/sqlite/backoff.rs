@@ -1,11 +1,10 @@
 //! Keeps SQLite's retries cheap while another program is writing the database.
 //!
 //! A connection that finds the database busy sleeps and tries again, some twenty times in the first second, and
-//! counts only the sleeping against its timeout. Each try takes a read lock in three steps, is refused the write
-//! lock, and unlocks: five rounds of the site log, during which its read lock also keeps the writer from committing.
+//! counts only the sleeping against its timeout. So a refusal takes no round of the site log. But each try takes a read lock, is refused
+//! the write lock, and unlocks: three rounds, during which its read lock also keeps the writer from committing.
 //! So a connection that keeps being refused is told that the database is busy at the first step of most tries.
 
-use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -14,14 +13,10 @@ use hawser_site::{Family, Lock, Mode};
 use hawser_tree::Ino;
 use tokio::time::timeout_at;
 
+use super::steps::{RESERVED_BYTE, is_first_step, is_step};
 use crate::FileSystem;
 use crate::editors::Address;
 use crate::open::handles::Handle;
-
-/// A read lock on this byte begins every transaction.
-const PENDING_BYTE: RangeInclusive<u64> = 0x4000_0000..=0x4000_0000;
-/// The one connection that may write has this byte.
-const RESERVED_BYTE: RangeInclusive<u64> = 0x4000_0001..=0x4000_0001;
 
 /// SQLite sleeps for a fifth of this at most. A try that comes later is for something new.
 const SAME_WAIT_WITHIN: Duration = Duration::from_millis(500);
@@ -45,6 +40,8 @@ pub(crate) struct Backoff {
     pub(super) lost_name: Option<Address>,
     /// Whether it has taken an exclusive lock since then.
     pub may_write: bool,
+    /// Whether its present transaction is not its first.
+    pub(super) begins_again: bool,
     refusals: usize,
     to_cut_short: u8,
     answered_at: Option<Instant>,
@@ -58,7 +55,8 @@ pub(crate) struct Backoff {
 
 impl Backoff {
     fn end(&mut self) {
-        *self = Self { lost_name: self.lost_name, may_write: self.may_write, ..Self::default() };
+        let Self { lost_name, may_write, begins_again, .. } = *self;
+        *self = Self { lost_name, may_write, begins_again, ..Self::default() };
     }
 
     /// The connection has had the last answer of a try.
@@ -93,18 +91,23 @@ impl Backoff {
 
 impl FileSystem {
     /// Whether to refuse `lock`, which does not wait, without an entry in the site log. It is only ever so while
-    /// another program has the database's write lock, as a majority confirms.
+    /// another program's lock is in its way, or is the database's write lock, as a majority confirms.
     pub(crate) async fn is_database_busy(&self, handle: &Handle, lock: &Lock) -> bool {
-        let begins_try =
-            (lock.family, &lock.range, lock.mode) == (Family::Posix, &PENDING_BYTE, Mode::Shared);
-        if !begins_try || !handle.locks_database.load(Ordering::Relaxed) {
+        if !is_step(lock) {
             return false;
         }
+        let begins_try = is_first_step(lock) && handle.locks_database.load(Ordering::Relaxed);
         let to_write = Lock { range: RESERVED_BYTE, mode: Mode::Exclusive, ..lock.clone() };
-        let wanted =
-            if handle.backoff.lock().may_cut_short(Instant::now()) { to_write } else { lock.clone() };
+        let wanted = if begins_try && handle.backoff.lock().may_cut_short(Instant::now()) {
+            to_write
+        } else {
+            lock.clone()
+        };
         let is_busy = !self.0.site.seems_free(&wanted) && self.0.site.test_lock(wanted).await.is_some();
         handle.backoff.lock().note_answer(Instant::now());
+        if is_busy {
+            handle.note_lock(lock, false);
+        }
         is_busy
     }
 

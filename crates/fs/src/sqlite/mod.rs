@@ -16,6 +16,7 @@ mod outdated;
 mod pages;
 mod removal;
 mod slots;
+mod steps;
 mod unsynced;
 mod wal;
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use hawser_site::Family;
 use hawser_tree::{At, Companion, Ino, Item};
 
+use super::steps::PENDING_BYTE;
 use super::{Backoff, is_on_database};
 use crate::callers::process::Process;
 use crate::editors::Address;
@@ -16,14 +17,12 @@ use crate::open::handles::Handle;
 use crate::samba::is_among;
 use crate::{Caller, Errno, FileSystem, LockRequest, Result};
 
-const PENDING_BYTE: u64 = 0x4000_0000;
 /// Of an index.
 const CHECKPOINT_BYTE: u64 = 121;
 
 /// Whether SQLite begins with this lock. It takes the pending byte first, unless it keeps the database to itself.
 pub(super) fn begins_use(request: &LockRequest) -> bool {
-    is_on_database(request)
-        || request.family == Family::Posix && request.range == (PENDING_BYTE..=PENDING_BYTE)
+    is_on_database(request) || request.family == Family::Posix && request.range == PENDING_BYTE
 }
 
 impl FileSystem {

@@ -7,6 +7,7 @@
 mod limits;
 pub(crate) mod losses;
 mod queue;
+mod spare;
 mod table;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,8 @@ use crate::order::{Answer, Life, Order, life};
 use crate::{Site, or_wait};
 pub use losses::Fence;
 pub(crate) use queue::{Queue, Ticket, Usher, Waiter};
+use spare::Held;
+pub use spare::{Foresight, Span};
 pub(crate) use table::{Holding, release, replace};
 
 /// The kinds of lock. As on Linux, none sees another.
@@ -114,7 +117,7 @@ pub(crate) struct Holdings(Mutex<BTreeMap<Owner, Belief>>, Mutex<limits::Counts>
 
 struct Belief {
     /// Locked while a change is in the log, so that one owner's changes never overlap.
-    holding: Arc<Turn<Holding>>,
+    held: Arc<Turn<Held>>,
     since: Option<Since>,
 }
 
@@ -130,7 +133,7 @@ struct Since {
 struct OwnersTurn {
     site: Site,
     owner: Owner,
-    holding: OwnedMutexGuard<Holding>,
+    held: OwnedMutexGuard<Held>,
 }
 
 /// A lock that its caller has not heard of yet. If it never does, the lock is undone.
@@ -142,20 +145,33 @@ struct Wait<'a>(&'a Site, Option<(Owner, Ticket)>);
 impl Site {
     /// Takes `lock`, or returns one that is in its way. It gives way to no waiter. Afterwards [`Self::view`] is fresh.
     pub async fn try_lock(&self, lock: Lock) -> Result<(), Lock> {
-        self.attempt(lock, None).await
+        self.try_lock_with(lock, None).await
     }
 
-    async fn attempt(&self, lock: Lock, ticket: Option<Ticket>) -> Result<(), Lock> {
+    /// Like [`Self::try_lock`], for an owner whose next step may be foreseen.
+    pub async fn try_lock_with(&self, lock: Lock, foresight: Option<Foresight>) -> Result<(), Lock> {
+        self.attempt(lock, None, foresight).await
+    }
+
+    async fn attempt(
+        &self,
+        lock: Lock,
+        ticket: Option<Ticket>,
+        foresight: Option<Foresight>,
+    ) -> Result<(), Lock> {
         let waiter =
             ticket.map(|ticket| Waiter { ticket, place: lock.place.clone(), asks: self.only(&lock) });
         let mut turn = self.turn_of((lock.file, lock.family, lock.owner)).await;
         // In a task of its own, which sees the order through even if this future is dropped.
         let (answer, answered) = oneshot::channel();
         self.spawn(async move {
-            let before = turn.holding.clone();
+            let before = turn.asked().clone();
             let wanted =
                 Holding { pid: lock.pid, uid: lock.uid, ..before.with(&lock.range, Some(lock.mode)) };
-            let result = turn.replace(lock.place, wanted, waiter).await;
+            let result = match waiter {
+                Some(_) => turn.replace(lock.place, wanted, waiter).await,
+                None => turn.take(lock.place, wanted, foresight).await,
+            };
             // As on Linux; otherwise two holders of a shared lock who both upgrade would wait for ever.
             if result.is_err() && lock.family == Family::Flock {
                 turn.reduce(before.with(&(0..=u64::MAX), None)).await;
@@ -169,7 +185,7 @@ impl Site {
     pub async fn lock(&self, lock: Lock) {
         let ticket = Ticket::draw();
         let mut wait = Wait(self, Some(((lock.file, lock.family, lock.owner), ticket)));
-        while self.attempt(lock.clone(), Some(ticket)).await.is_err() {
+        while self.attempt(lock.clone(), Some(ticket), None).await.is_err() {
             self.until_called(lock.file, ticket).await;
             self.until_free(&lock).await;
         }
@@ -183,10 +199,10 @@ impl Site {
         // A change of mode in the middle of a range makes three of it.
         has_room(2) && held <= limits::FEW_RANGES || {
             let turn = self.turn_of((lock.file, lock.family, lock.owner)).await;
-            let after = turn.holding.with(&lock.range, (!unlocks).then_some(lock.mode));
+            let after = turn.asked().with(&lock.range, (!unlocks).then_some(lock.mode));
             // They are all written again, which on a full disk comes out of the user's allowance.
             let is_free = held <= limits::FEW_RANGES || after.ranges.is_empty();
-            has_room(after.ranges.len().saturating_sub(turn.holding.ranges.len()))
+            has_room(after.ranges.len().saturating_sub(turn.asked().ranges.len()))
                 && (is_free || self.admit_change(lock.uid, held * limits::RANGE_BYTES).is_ok())
         }
     }
@@ -247,13 +263,25 @@ impl Site {
     /// Releases what `owner` holds in `range`, even if the future is dropped after its first poll.
     /// It costs nothing if that is nothing, which matters because every `close` asks.
     pub async fn unlock(&self, file: Ino, family: Family, owner: u64, range: RangeInclusive<u64>) {
+        self.unlock_with(file, family, owner, range, None).await
+    }
+
+    /// Like [`Self::unlock`], for an owner whose next step may be foreseen.
+    pub async fn unlock_with(
+        &self,
+        file: Ino,
+        family: Family,
+        owner: u64,
+        range: RangeInclusive<u64>,
+        foresight: Option<Foresight>,
+    ) {
         if !self.is_locking(file, family, owner) {
             return;
         }
         let (site, (answer, answered)) = (self.clone(), oneshot::channel());
         self.spawn(async move {
             let mut turn = site.turn_of((file, family, owner)).await;
-            turn.reduce(turn.holding.with(&range, None)).await;
+            turn.give_up(turn.asked().with(&range, None), foresight).await;
             drop(turn);
             let _ = answer.send(());
         });
@@ -309,9 +337,10 @@ impl Site {
             uid: 0,
             ranges: Vec::new(),
         };
-        let belief = || Belief { holding: Arc::new(Turn::new(nothing)), since: None };
-        let holding = self.0.holdings.0.lock().entry(owner).or_insert_with(belief).holding.clone();
-        OwnersTurn { site: self.clone(), owner, holding: holding.lock_owned().await }
+        let belief =
+            || Belief { held: Arc::new(Turn::new(Held { logged: nothing, less: None })), since: None };
+        let held = self.0.holdings.0.lock().entry(owner).or_insert_with(belief).held.clone();
+        OwnersTurn { site: self.clone(), owner, held: held.lock_owned().await }
     }
 }
 
@@ -349,7 +378,7 @@ impl OwnersTurn {
 
     /// Nothing is in the way of holding less, unless the locks were lost already.
     async fn reduce(&mut self, less: Holding) {
-        if less != *self.holding && self.replace(None, less.clone(), None).await.is_err() {
+        if less != self.held.logged && self.replace(None, less.clone(), None).await.is_err() {
             self.believe(less, None);
         }
     }
@@ -360,16 +389,16 @@ impl OwnersTurn {
             belief.since = belief.since.or(since).filter(|_| !holding.ranges.is_empty());
         }
         let count = |holding: &Holding| (holding.uid, holding.ranges.len());
-        self.site.0.holdings.1.lock().exchange(self.owner.0, count(&self.holding), count(&holding));
-        *self.holding = holding;
+        self.site.0.holdings.1.lock().exchange(self.owner.0, count(&self.held.logged), count(&holding));
+        *self.held = Held { logged: holding, less: None };
     }
 }
 
 impl Drop for OwnersTurn {
     fn drop(&mut self) {
         let mut holdings = self.site.0.holdings.0.lock();
-        let nobody_waits = Arc::strong_count(OwnedMutexGuard::mutex(&self.holding)) == 2;
-        if self.holding.ranges.is_empty() && nobody_waits {
+        let nobody_waits = Arc::strong_count(OwnedMutexGuard::mutex(&self.held)) == 2;
+        if self.held.logged.ranges.is_empty() && nobody_waits {
             holdings.remove(&self.owner);
         }
     }

@@ -47,7 +47,7 @@ impl Holding {
     }
 
     /// Whether one [change](Self::with) that made this of `before` has only given something up.
-    fn is_within(&self, before: &Self) -> bool {
+    pub(super) fn is_within(&self, before: &Self) -> bool {
         let bytes = |holding: &Self, only: Option<Mode>| -> u128 {
             let ranges = holding.ranges.iter().filter(|(_, mode)| only.is_none_or(|only| only == *mode));
             ranges.map(|(range, _)| u128::from(range.end() - range.start()) + 1).sum()
