@@ -140,6 +140,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Staging writes, and when other sites may see them](staging.md)
 - [Saving files that stay open](open-files.md)
 - [File locks across a site's nodes](locks.md)
+- [The rounds of an SQLite commit](rounds-of-a-commit.md)
 - [Locks, databases and other sites](locks-and-other-sites.md)
 - [A site's nodes exclude each other](excluding-nodes.md)
 - [Stock Samba on the mount](samba.md)
