@@ -17,6 +17,8 @@ use crate::open::file::{OpenFile, State};
 use crate::{Edit, FileSystem, Result};
 
 const COMPARED_AT_ONCE: u64 = 1 << 20;
+/// Reading across a gap this short costs less than another read, which unpacks a whole chunk.
+const GAP_BYTES: u64 = 64 << 10;
 
 /// How long a write waits for its node to catch up. If it goes on without, that costs at most a needless copy.
 const CATCH_UP_WITHIN: Duration = Duration::from_secs(1);
@@ -46,6 +48,28 @@ impl Overwritten {
             }
             range.end = start;
         }
+    }
+
+    /// What to read of each content, so that ranges which lie close together share a read.
+    fn spans(&self) -> Vec<(Content, Range<u64>)> {
+        let (mut spans, mut latest) = (Vec::<(Content, Range<u64>)>::new(), HashMap::new());
+        for (&start, &(end, base)) in &self.ranges {
+            match latest.get(&base).map(|&at: &usize| &mut spans[at].1) {
+                Some(span) if start - span.end <= GAP_BYTES => span.end = end,
+                _ => {
+                    latest.insert(base, spans.len());
+                    spans.push((base, start..end));
+                }
+            }
+        }
+        spans
+    }
+
+    /// The parts of `range` that were written over `base`.
+    fn within(&self, range: Range<u64>, base: Content) -> Vec<Range<u64>> {
+        let ranges = self.ranges.range(..range.end).rev().take_while(|(_, (end, _))| *end > range.start);
+        let of_base = ranges.filter(|(_, (_, earlier))| *earlier == base);
+        of_base.map(|(&start, &(end, _))| start.max(range.start)..end.min(range.end)).collect()
     }
 
     pub fn remove(&mut self, range: Range<u64>) {
@@ -125,8 +149,8 @@ impl FileSystem {
             end if end > range.start => site.read(content, range.start, (end - range.start) as usize).await,
             _ => Ok(Bytes::new()),
         };
-        for (&start, &(end, earlier)) in &unsaved.overwritten.ranges {
-            let (mut offset, end) = (start, end.min(present.size));
+        for (earlier, span) in unsaved.overwritten.spans() {
+            let (mut offset, end) = (span.start, span.end.min(present.size));
             while earlier != present && offset < end {
                 let range = offset..end.min(offset + COMPARED_AT_ONCE);
                 // What cannot be read may be anything.
@@ -135,8 +159,16 @@ impl FileSystem {
                 else {
                     return Ok(true);
                 };
-                if was != is {
-                    let staged = self.read_staged(present, &unsaved.stage, offset, is.len()).await?;
+                for part in unsaved.overwritten.within(range.clone(), earlier) {
+                    let [was, is] = [&was, &is].map(|bytes| {
+                        let [from, to] =
+                            [part.start, part.end].map(|at| bytes.len().min((at - offset) as usize));
+                        &bytes[from..to]
+                    });
+                    if was == is {
+                        continue;
+                    }
+                    let staged = self.read_staged(present, &unsaved.stage, part.start, is.len()).await?;
                     let (was, staged) =
                         (was.iter().chain(std::iter::repeat(&0)), staged.map_err(Cause::errno)?);
                     if is.iter().zip(was).zip(&staged).any(|((is, was), staged)| is != was && is != staged) {
@@ -158,4 +190,15 @@ pub(crate) async fn next_data(site: &Site, contents: [Content; 2], from: u64) ->
         Some(store.next_data(content, from).unwrap_or(from).max(from)).filter(|at| *at < content.size)
     };
     hawser_site::blocking(move || contents.into_iter().filter_map(next).min().unwrap_or(u64::MAX)).await
+}
+
+#[test]
+fn scattered_writes_cost_one_span_for_each_version_that_they_were_made_on() {
+    let base = |n: u64| Content { size: n % 2, ..Content::EMPTY };
+    let starts = (0..100_000).map(|n| (n * 128, base(n))).chain([(1 << 40, base(0))]);
+    let ranges = starts.map(|(start, base)| (start, (start + 8, base))).collect();
+    let overwritten = Overwritten { ranges, ..Overwritten::default() };
+    let spans = [(base(0), 0..12_799_752), (base(1), 128..12_799_880), (base(0), 1 << 40..(1 << 40) + 8)];
+    assert_eq!(overwritten.spans(), spans);
+    assert_eq!(overwritten.within(4..515, base(0)), [512..515, 256..264, 4..8]);
 }

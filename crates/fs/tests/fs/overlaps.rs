@@ -62,6 +62,23 @@ async fn other_ranges_equal_bytes_and_writes_that_came_after_the_save_leave_no_c
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn among_scattered_writes_only_a_save_of_their_own_bytes_leaves_a_copy() {
+    const MIB: u64 = 1 << 20;
+    for (offset, files) in [(9, 1), (MIB - 3, 1), (MIB + 1, 2), (2 * MIB - 2, 2), (2 * MIB + 2, 1)] {
+        let (_group, [a, b, _]) = site().await;
+        a.put("f", &"0".repeat(3 << 20)).await;
+        let solver = a.open_name("f", UPDATE).await;
+        a.write(solver, 0, "a").await;
+        for at in (4094..3 * MIB - 4096).step_by(4096) {
+            a.write(solver, at, "aaaa").await;
+        }
+        patch(&b, offset, "b").await;
+        a.finish(solver).await;
+        assert_eq!(b.names().await.len(), files, "at {offset}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nodes_that_take_turns_at_one_range_leave_no_copy() {
     let (_group, nodes) = site::<3>().await;
     nodes[0].put("f", "00").await;
