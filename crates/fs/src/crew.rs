@@ -28,6 +28,11 @@ const LONGEST_POLL: Duration = Duration::from_micros(100);
 /// It always polls again after this many requests.
 const LONGEST_BREAK: u32 = 255;
 
+/// Await it before blocking for long. A call runs on the thread that has taken it until it first yields, and those threads are few.
+pub(crate) async fn leave_request_thread() {
+    tokio::task::yield_now().await
+}
+
 pub(crate) struct Crew {
     queue: OwnedFd,
     roster: Mutex<Roster>,

@@ -10,6 +10,7 @@ use hawser_model::{Body, Content};
 use hawser_site::{BytesError, Cargo, Family, Lock, Mode};
 use hawser_tree::{Call, CallError, Companion, Ino, Item, Manner, Overwrites, Save, Writing};
 
+use crate::crew::leave_request_thread;
 use crate::editors::{Address, Tie};
 use crate::error::Cause;
 use crate::open::file::{OpenFile, State, Turn, Unsaved};
@@ -147,6 +148,9 @@ impl FileSystem {
         // A save that no program has asked for does not pass the name from one side to another.
         let own_side = own_side.filter(|own| !occasion.writing.is_unasked || own.has_name());
         let Some(unsaved) = &mut state.unsaved else { return Err(state.discarded_for) };
+        if unsaved.stage.is_storing() {
+            leave_request_thread().await;
+        }
         Arc::get_mut(&mut unsaved.stage).into_iter().for_each(Stage::settle);
         let (stage, uid) = (unsaved.stage.clone(), unsaved.uid);
         // Emptying a file frees room, and any other save has asked for some, but this one only adds to the log.

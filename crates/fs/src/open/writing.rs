@@ -8,6 +8,7 @@ use std::time::Instant;
 use hawser_file_state::{Event, SAVE_AFTER, Write};
 
 use crate::callers::process::Process;
+use crate::crew::leave_request_thread;
 use crate::error::Cause;
 use crate::file_system::now;
 use crate::locks::lost::Program;
@@ -168,6 +169,13 @@ impl FileSystem {
             drop(state);
             self.empty_stage(file, &turn).await?;
             state = file.state.lock().await;
+        }
+        let may_block = match &state.unsaved {
+            Some(unsaved) => unsaved.stage.may_block(&edit),
+            None => Stage::new(&self.0.staging, &edit).may_block(&edit),
+        };
+        if may_block {
+            leave_request_thread().await;
         }
         let grant = match source {
             Source::Mapping => self.room_for_page(&state, &edit),

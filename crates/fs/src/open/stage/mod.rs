@@ -133,6 +133,22 @@ impl Stage {
         fits && self.extents.count() < MAX_EXTENTS
     }
 
+    /// Whether [`Self::settle`] may block the thread.
+    pub fn is_storing(&self) -> bool {
+        self.stream.is_busy()
+    }
+
+    /// Whether applying `edit` may block the thread until bytes have been stored.
+    pub fn may_block(&self, edit: &Edit) -> bool {
+        let (offset, data) = match *edit {
+            Edit::Write { offset, ref data } => (offset, data),
+            Edit::Append(ref data) => (self.end, data),
+            _ => return self.is_storing(),
+        };
+        self.is_storing() && !self.stream.continues_at(offset)
+            || !self.allowance.has_ample_room_for(data.len())
+    }
+
     /// A write is refused, and changes nothing, if the disk is full.
     pub fn apply(&mut self, edit: &Edit) -> Result<()> {
         debug_assert!(self.takes(edit));

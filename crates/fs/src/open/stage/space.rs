@@ -13,6 +13,8 @@ const FILE_BYTES: usize = 48 << 20;
 const PIECES_PER_FILE: usize = 12;
 /// Charged for each write beside its bytes, so that tiny writes cannot get round the limits.
 const WRITE_OVERHEAD_BYTES: usize = 128;
+/// About as many as there are threads to take the kernel's requests.
+const WRITES_AT_ONCE: usize = 16;
 
 /// The memory and the store that a node's stages share.
 #[derive(Clone)]
@@ -77,6 +79,12 @@ impl Allowance {
             self.taken_bytes += cost;
         }
         granted
+    }
+
+    /// Whether [`Self::take`] is sure to succeed, or nearly: it leaves a margin for other stages' writes meanwhile.
+    pub fn has_ample_room_for(&self, len: usize) -> bool {
+        self.taken_bytes + cost_of(len) <= self.space.file_bytes
+            && self.space.free_bytes.load(Ordering::Relaxed) >= cost_of(len) * WRITES_AT_ONCE
     }
 
     pub fn taken_bytes(&self) -> usize {

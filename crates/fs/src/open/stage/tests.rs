@@ -178,3 +178,21 @@ fn a_piece_that_has_been_overwritten_needs_no_room() {
         assert_eq!(stage.room_needed(), 1000);
     }
 }
+
+#[test]
+fn only_a_write_that_was_said_to_may_wait_for_the_store() {
+    let directory = tempfile::tempdir().unwrap();
+    let space = StagingSpace::with_limits(open(&directory, 0), MIB, 100 * MIB);
+    let write = Edit::Append(vec![1; 4096].into());
+    let mut stages = [(); 4].map(|()| Stage::new(&space, &write));
+    let (mut warned, mut stored) = (0, 0);
+    for turn in 0..400 {
+        let stage = &mut stages[turn % 4];
+        let (may_block, in_memory) = (stage.may_block(&write), stage.allowance.taken_bytes());
+        stage.apply(&write).unwrap();
+        let has_stored = stage.allowance.taken_bytes() <= in_memory;
+        assert!(may_block || !has_stored, "write {turn}");
+        (warned, stored) = (warned + usize::from(may_block), stored + usize::from(has_stored));
+    }
+    assert!(stored > 0 && warned < 100, "{stored} writes stored something, and {warned} were said to");
+}
