@@ -80,6 +80,8 @@ impl Level {
     pub const LAPSES: Self = Self(6);
     /// Adds the guards that a save brings along from the open of its file.
     pub const GUARDS_OF_OPENS: Self = Self(6);
+    /// Adds the questions by which a call waits for other nodes' kernels to drop only what it has changed itself.
+    pub const OWN_REFRESHES: Self = Self(6);
     /// Adds [`crate::Action::InLayer`], [`crate::Action::SameAs`] and [`crate::Action::BackedUp`].
     pub const CARRIED_VERSIONS: Self = Self(6);
     /// Adds the marks on [`crate::Privileges`] and an [`crate::AccessChange`] by which a set-id bit passes to no other user or group.

@@ -56,8 +56,8 @@ pub trait Cache: Send + Sync {
     /// Called just before [`Self::changed`], with the view that `applied` has replaced. It must not wait either.
     fn replaced(&self, _before: &View, _applied: &Applied) {}
 
-    /// Ends once it has dropped what [`Self::changed`] could only begin to. Other nodes' calls wait for this.
-    fn caught_up(&self) -> Pin<Box<dyn Future<Output = ()> + Send>> {
+    /// Ends once it has dropped what [`Self::changed`] could only begin to, for the changes after `since`. Other nodes' calls wait for this.
+    fn caught_up(&self, _since: Position) -> Pin<Box<dyn Future<Output = ()> + Send>> {
         Box::pin(async {})
     }
 

@@ -265,7 +265,7 @@ impl Site {
         }
         let term = || self.0.log.group().borrow().term;
         let _waiting = (self.0.waiting.clone(), self.0.stopwatch.time_request());
-        let (began, first_term) = (Instant::now(), term());
+        let (began, first_term, since) = (Instant::now(), term(), self.view().position());
         *self.0.published.called_at.lock() = Some(began);
         let handling = if let Order::Unsynced(..) = order { Handling::Unsynced } else { Handling::Ordinary };
         let vacates = matches!(order.call(), Some(Call::Unlink(..) | Call::Rename { .. }));
@@ -285,7 +285,7 @@ impl Site {
         }
         // An election says nothing of how busy the site is.
         let call_time = if term() == first_term { began.elapsed() } else { Duration::ZERO };
-        self.wait_for_tenants(call_time, asked).await;
+        self.wait_for_tenants(since, call_time, asked).await;
         answer
     }
 

@@ -22,7 +22,7 @@ use std::{io, thread};
 
 use fuser::{INodeNo, Notifier};
 use hawser_model::{MAX_NAME_BYTES, Name, Time};
-use hawser_site::{Applied, Cache, Change, Site, View};
+use hawser_site::{Applied, Cache, Change, Position, Site, View};
 use hawser_tree::{Companion, Event, Ino};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags};
@@ -65,8 +65,8 @@ pub(super) struct KernelCache {
     pub just_found: Mutex<Recent<u32, Ino>>,
     /// Set as soon as the session exists, before it reads any request.
     pub notifier: OnceLock<Notifier>,
-    /// Each is closed when its refresh ends.
-    refreshes: Mutex<Vec<watch::Receiver<()>>>,
+    /// Each is closed when its refresh ends. With it, the position of the view when that began.
+    refreshes: Mutex<Vec<(Position, watch::Receiver<()>)>>,
 }
 
 impl KernelCache {
@@ -161,9 +161,10 @@ impl KernelCache {
 
     /// Other nodes' calls wait until this is dropped.
     fn begin_refresh(&self) -> watch::Sender<()> {
+        let position = self.fs.0.site.view().position();
         let ((ended, has_ended), mut refreshes) = (watch::channel(()), self.refreshes.lock());
-        refreshes.retain(|refresh| refresh.has_changed().is_ok());
-        refreshes.push(has_ended);
+        refreshes.retain(|(_, refresh)| refresh.has_changed().is_ok());
+        refreshes.push((position, has_ended));
         ended
     }
 
@@ -282,10 +283,11 @@ impl Cache for KernelCache {
         }
     }
 
-    fn caught_up(&self) -> Pin<Box<dyn Future<Output = ()> + Send>> {
-        let refreshes = self.refreshes.lock().clone();
+    fn caught_up(&self, since: Position) -> Pin<Box<dyn Future<Output = ()> + Send>> {
+        let mut refreshes = self.refreshes.lock().clone();
+        refreshes.retain(|(position, _)| *position > since);
         let all = async {
-            for mut refresh in refreshes {
+            for (_, mut refresh) in refreshes {
                 let _ = refresh.changed().await;
             }
         };

@@ -12,6 +12,9 @@
 //! The pages of a mapping are read without a look at any lease. So a node that has such pages is waited for even if it
 //! is no tenant, for as long as it answers within `LEASE`, and it drops them when it loses touch with the majority.
 //! If it is silent only to the writer, whose path to it has failed, the other nodes wait for it in the writer's place.
+//!
+//! A cache may take long to drop a change. So the writers of a node share only the question whether a tenant has *applied* their
+//! calls. If its cache is behind, each then waits by itself, and only for the changes that came after its call began.
 
 mod table;
 
@@ -24,7 +27,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{join, join_all};
-use hawser_model::{NodeId, codec};
+use hawser_model::{Level, NodeId, codec};
 use hawser_net::{Reply, Service};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -56,6 +59,9 @@ const LONGEST_LATENESS: Duration = Duration::from_secs(1);
 /// The number doubles each time that it loses its place before it has renewed as often as the most.
 const PROBATION: Range<u32> = 8..64;
 
+/// Every change comes after it.
+const EVER: Position = Position(0);
+
 #[derive(Default)]
 pub(crate) struct Leases {
     /// When this node's lease ends, by [`now`].
@@ -63,24 +69,55 @@ pub(crate) struct Leases {
     /// The tenancies that this node is ending.
     evicting: Mutex<HashSet<Tenancy>>,
     /// How far each tenant is known to have come. Locked while it is asked, so that writers share questions.
-    confirmed: Mutex<HashMap<NodeId, Arc<tokio::sync::Mutex<Position>>>>,
+    confirmed: Mutex<HashMap<NodeId, Arc<tokio::sync::Mutex<Confirmed>>>>,
     lateness: Mutex<Lateness>,
     /// The nodes that have failed to confirm a change in time, until they next do.
     silent: Mutex<HashSet<NodeId>>,
 }
 
 /// A writer's question to another node, which answers once it shows that position.
-#[derive(Serialize, Deserialize)]
-enum Question {
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Question {
     Tenant(Position),
     /// It is answered at once, unless the node's cache [outlasts leases](crate::Cache::outlasts_leases).
     Bystander(Position),
     /// It is answered once that bystander has answered, or is silent to this node too. Earlier releases do not wait.
     PassOn(NodeId, Position),
+    /// Like [`Self::Tenant`], but it does not wait for the cache. The answer says whether that is behind.
+    Rows(Position),
+    /// Like [`Self::Tenant`] or [`Self::Bystander`], but the cache may still be dropping the changes up to `since`.
+    Changes {
+        since: Position,
+        position: Position,
+        is_bystander: bool,
+    },
+}
+
+/// How far a tenant has come.
+#[derive(Default)]
+struct Confirmed {
+    rows: Position,
+    cache: Position,
+}
+
+impl Confirmed {
+    /// `None` if `reply` is no answer.
+    fn note(&mut self, question: &Question, reply: &[u8]) -> Option<()> {
+        let (position, is_cache_behind) = match *question {
+            Question::Rows(position) => (position, codec::decode(reply).ok()?),
+            Question::Tenant(position) => (position, codec::decode(reply).map(|()| false).ok()?),
+            _ => unreachable!("no other question is shared"),
+        };
+        self.rows = position;
+        if !is_cache_behind {
+            self.cache = position;
+        }
+        Some(())
+    }
 }
 
 /// Those that were [asked ahead](Site::ask_tenants_ahead).
-type Questions = HashMap<Tenancy, (Position, Reply)>;
+type Questions = HashMap<Tenancy, (Position, (Question, Reply))>;
 
 /// Since when each tenant has been late for every call of this node, by [`now`].
 #[derive(Default)]
@@ -133,16 +170,32 @@ impl Site {
     /// Local calls do this themselves; other sites' work does not.
     pub async fn settle(&self) {
         let position = self.view().position();
-        self.reach(position).await;
-        self.wait_for_tenants(Duration::ZERO, Questions::new()).await;
+        self.reach(EVER, position).await;
+        self.wait_for_tenants(EVER, Duration::ZERO, Questions::new()).await;
     }
 
-    /// Waits until this node's views and its cache have both come to `position`.
-    async fn reach(&self, position: Position) {
+    /// Waits until this node's views have come to `position`, and its cache has dropped the changes after `since`.
+    async fn reach(&self, since: Position, position: Position) {
+        self.show(position).await;
+        self.cache_caught_up(since).await;
+    }
+
+    async fn show(&self, position: Position) {
         or_wait(self.positions().wait_for(|&reached| reached >= position).await.map(drop)).await;
-        if let Some(caught_up) = self.0.published.cache().map(|cache| cache.caught_up()) {
+    }
+
+    async fn cache_caught_up(&self, since: Position) {
+        if let Some(caught_up) = self.0.published.cache().map(|cache| cache.caught_up(since)) {
             caught_up.await;
         }
+    }
+
+    fn may_ask_about_own_changes(&self) -> bool {
+        hawser_tree::level(&self.view()) >= Level::OWN_REFRESHES
+    }
+
+    fn shared_question(&self, position: Position) -> Question {
+        if self.may_ask_about_own_changes() { Question::Rows(position) } else { Question::Tenant(position) }
     }
 
     /// Asks the tenants to say when they show the next entry. At a quiet site that is the call which this node is
@@ -150,38 +203,39 @@ impl Site {
     pub(crate) fn ask_tenants_ahead(&self) -> Questions {
         let view = self.view();
         let (next, tenants) = (Position(view.position().0 + 1), tenants(&view));
-        let question = Bytes::from(codec::encode(&Question::Tenant(next)));
+        let question = self.shared_question(next);
+        let request = Bytes::from(codec::encode(&question));
         let ask = |node: &NodeStatus| {
             let (tenancy, _) = tenants.get(&node.member.id).filter(|(it, _)| it.node != self.node())?;
-            let sent = self.0.net.send(&address_of(node), Service::Lease, question.clone()).now_or_never();
-            Some((*tenancy, (next, sent?.ok()?)))
+            let sent = self.0.net.send(&address_of(node), Service::Lease, request.clone()).now_or_never();
+            Some((*tenancy, (next, (question, sent?.ok()?))))
         };
         self.nodes().iter().filter_map(ask).collect()
     }
 
-    /// Waits until every tenant shows what this node does, after a call that took `call_time` so far.
-    pub(crate) async fn wait_for_tenants(&self, call_time: Duration, mut asked: Questions) {
+    /// Waits until every tenant shows what this node does, after a call that began at `since` and took `call_time` so far.
+    pub(crate) async fn wait_for_tenants(&self, since: Position, call_time: Duration, mut asked: Questions) {
         let (position, tenants) = {
             let view = self.view();
             (view.position(), tenants(&view))
         };
         let bystanders = self.nodes().into_iter().map(|node| node.member.id);
         let bystanders = bystanders.filter(|node| *node != self.node() && !tenants.contains_key(node));
-        let bystanders = join_all(bystanders.map(|node| self.wait_for_bystander(node, position)));
+        let bystanders = join_all(bystanders.map(|node| self.wait_for_bystander(node, since, position)));
         let others = tenants.values().filter(|(tenancy, _)| tenancy.node != self.node());
         let others = others.map(|(tenancy, _)| {
             let asked = asked.remove(tenancy).filter(|(about, _)| *about == position).map(|(_, reply)| reply);
-            self.wait_for(*tenancy, position, asked, PATIENCE.max(call_time * 2))
+            self.wait_for(*tenancy, since, position, asked, PATIENCE.max(call_time * 2))
         });
         let _ = timeout(LEASE, join(join_all(others), bystanders)).await;
     }
 
-    async fn wait_for_bystander(&self, node: NodeId, position: Position) {
+    async fn wait_for_bystander(&self, node: NodeId, since: Position, position: Position) {
         let is_silent = self.0.leases.silent.lock().contains(&node);
         if is_silent {
             self.ask_by_others(node, position).await
         } else {
-            self.ask_bystander(node, position).await
+            self.ask_bystander(node, since, position).await
         }
     }
 
@@ -194,17 +248,25 @@ impl Site {
         let _ = timeout(LEASE, join_all(answers)).await;
     }
 
-    async fn ask_bystander(&self, node: NodeId, position: Position) {
+    async fn ask_bystander(&self, node: NodeId, since: Position, position: Position) {
         let is_silent = self.0.leases.silent.lock().contains(&node);
-        if !is_silent && self.answers_in_time(node, position).await == Some(false) {
+        let question = match self.may_ask_about_own_changes() {
+            true => Question::Changes { since, position, is_bystander: true },
+            false => Question::Bystander(position),
+        };
+        if !is_silent && self.answers(node, question).await == Some(false) {
             self.note_silence(node);
         }
     }
 
     /// `None` if it is no longer a member.
     pub(crate) async fn answers_in_time(&self, node: NodeId, position: Position) -> Option<bool> {
+        self.answers(node, Question::Bystander(position)).await
+    }
+
+    async fn answers(&self, node: NodeId, question: Question) -> Option<bool> {
         let node = self.nodes().iter().find(|it| it.member.id == node).map(address_of)?;
-        let question = codec::encode(&Question::Bystander(position)).into();
+        let question = codec::encode(&question).into();
         Some(timeout(LEASE - MARGIN, self.ask(&node, Service::Lease, question)).await == Ok(Some(())))
     }
 
@@ -224,23 +286,34 @@ impl Site {
         });
     }
 
-    async fn wait_for(&self, tenancy: Tenancy, position: Position, asked: Option<Reply>, patience: Duration) {
+    async fn wait_for(
+        &self,
+        tenancy: Tenancy,
+        since: Position,
+        position: Position,
+        asked: Option<(Question, Reply)>,
+        patience: Duration,
+    ) {
         let confirmed = async {
             let confirmed = self.0.leases.confirmed.lock().entry(tenancy.node).or_default().clone();
             let mut confirmed = confirmed.lock().await;
-            if let Some(reply) = asked.filter(|_| *confirmed < position)
-                && reply.await.is_ok_and(|reply| codec::decode(&reply) == Ok(()))
+            if let Some((question, reply)) = asked.filter(|_| confirmed.rows < position)
+                && let Ok(reply) = reply.await
             {
-                *confirmed = position;
+                confirmed.note(&question, &reply);
             }
-            if *confirmed < position {
-                let node = self.nodes().iter().find(|node| node.member.id == tenancy.node).map(address_of)?;
-                let latest = self.view().position();
-                self.ask::<()>(&node, Service::Lease, codec::encode(&Question::Tenant(latest)).into())
-                    .await?;
-                *confirmed = latest;
+            let node = || self.nodes().iter().find(|node| node.member.id == tenancy.node).map(address_of);
+            if confirmed.rows < position {
+                let question = self.shared_question(self.view().position());
+                let reply = self.0.net.call(&node()?, Service::Lease, codec::encode(&question).into()).await;
+                confirmed.note(&question, &reply.ok()?)?;
             }
-            Some(())
+            if confirmed.cache >= position {
+                return Some(());
+            }
+            drop(confirmed);
+            let question = Question::Changes { since, position, is_bystander: false };
+            self.ask(&node()?, Service::Lease, codec::encode(&question).into()).await
         };
         let is_reached = async {
             let (began, mut confirmed) = (now(), pin!(confirmed));
@@ -265,7 +338,7 @@ impl Site {
         };
         tokio::select! {
             Some(()) = is_reached => {}
-            () = struck_off => self.wait_for_bystander(tenancy.node, position).await,
+            () = struck_off => self.wait_for_bystander(tenancy.node, since, position).await,
         }
     }
 
@@ -335,14 +408,21 @@ impl Site {
         self.0.net.serve(Service::Lease, move |_, request| site.clone().confirm(request));
     }
 
-    /// Replies `()` to a [`Question`].
+    /// Replies to a [`Question`], with `()` unless that says otherwise.
     async fn confirm(self, request: Bytes) -> Bytes {
         let done = async {
             let is_concerned = || self.0.published.cache().is_some_and(|cache| cache.outlasts_leases());
             match codec::decode(&request).ok()? {
-                Question::PassOn(node, position) => self.ask_bystander(node, position).await,
-                Question::Bystander(_) if !is_concerned() => {}
-                Question::Tenant(position) | Question::Bystander(position) => self.reach(position).await,
+                Question::PassOn(node, position) => self.ask_bystander(node, EVER, position).await,
+                Question::Bystander(_) | Question::Changes { is_bystander: true, .. } if !is_concerned() => {}
+                Question::Tenant(position) | Question::Bystander(position) => {
+                    self.reach(EVER, position).await
+                }
+                Question::Changes { since, position, .. } => self.reach(since, position).await,
+                Question::Rows(position) => {
+                    self.show(position).await;
+                    return Some(codec::encode(&self.cache_caught_up(EVER).now_or_never().is_none()).into());
+                }
             }
             Some(codec::encode(&()).into())
         };
@@ -367,7 +447,7 @@ mod tests {
     impl Cache for Pages {
         fn changed(&self, _: &Change) {}
 
-        fn caught_up(&self) -> Pin<Box<dyn Future<Output = ()> + Send>> {
+        fn caught_up(&self, _: Position) -> Pin<Box<dyn Future<Output = ()> + Send>> {
             self.0.store(true, Relaxed);
             Box::pin(async {})
         }
@@ -411,6 +491,42 @@ mod tests {
             pages.0.store(false, Relaxed);
             writer.settle().await;
             is_given_up && pages.0.load(Relaxed)
+        })
+        .await;
+    }
+
+    /// It never finishes dropping the changes up to `stuck_at`.
+    struct SlowPages {
+        stuck_at: Position,
+        /// Of the last question that it could answer.
+        asked_since: Mutex<Option<Position>>,
+    }
+
+    impl Cache for SlowPages {
+        fn changed(&self, _: &Change) {}
+
+        fn caught_up(&self, since: Position) -> Pin<Box<dyn Future<Output = ()> + Send>> {
+            if since < self.stuck_at {
+                return Box::pin(std::future::pending());
+            }
+            *self.asked_since.lock() = Some(since);
+            Box::pin(async {})
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_call_waits_for_a_cache_to_drop_its_own_change_and_no_earlier_one() {
+        let group = Group::start(3).await;
+        let (writer, reader) = (group.site(0), group.site(1));
+        writer.claim(rand::random()).await;
+        let pages = Arc::new(SlowPages { stuck_at: writer.view().position(), asked_since: None.into() });
+        reader.attach(Arc::downgrade(&pages) as Weak<dyn Cache>);
+        until("a call asks about its own change", async || {
+            pages.asked_since.lock().take();
+            let before = writer.view().position();
+            writer.claim(rand::random()).await;
+            let asked = *pages.asked_since.lock();
+            asked.is_some_and(|since| (before..writer.view().position()).contains(&since))
         })
         .await;
     }
