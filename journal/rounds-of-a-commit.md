@@ -39,10 +39,10 @@ So the time is the number of rounds.
 | The unlinked journal is released | 1 | 0 | Its hold has gone with it |
 | **A commit** | **16** | **11** | |
 | **A query** | **4** | **2** | |
-| A try that is refused the write lock | 5 | 3 | |
+| A try that is refused the write lock | 5 | 3, and 2 for each further one | |
 | Any other refusal | 1, or a barrier | A barrier | |
 
-A connection's first transaction has two more. `fs/src/sqlite/steps.rs` says why, and why no connection can tell.
+A connection's first statement reads the schema first, which is one more query. `fs/src/sqlite/steps.rs` says why no connection can tell.
 The site's table only ever has *more* than a program has asked for (`site/src/locks/spare.rs`), so no mistake in foreseeing a step can let two writers in.
 
 Not built:

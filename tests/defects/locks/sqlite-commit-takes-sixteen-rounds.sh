@@ -29,6 +29,7 @@ must does clerk "db = connect(); db.execute('create table parts (name)')"
 
 said=$(does clerk "rounds(lambda: db.execute('insert into parts values (1)'), 11)") || shows "a commit: $said"
 said=$(does clerk "rounds(lambda: db.execute('select * from parts').fetchall(), 2)") || shows "a query: $said"
+said=$(does rival "rounds(lambda: connect().execute('select * from parts').fetchall(), 4)") || shows "a first query, with its reading of the schema: $said"
 must does clerk "db.execute('begin exclusive')"
 said=$(does rival "rounds(lambda: refused(connect(), 'select * from parts'), 0)") || shows "a refusal: $said"
 

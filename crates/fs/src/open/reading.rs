@@ -7,6 +7,7 @@ use hawser_site::BytesError;
 
 use crate::error::Cause;
 use crate::open::stage::{Piece, Stage};
+use crate::sqlite::is_header_for_journal;
 use crate::{Errno, FileSystem, HandleId, Result};
 
 /// What `lseek` looks for.
@@ -21,7 +22,11 @@ pub enum Seek {
 impl FileSystem {
     /// Up to `len` bytes; fewer only at the end of the file.
     pub async fn read(&self, handle: HandleId, offset: u64, len: usize) -> Result<Bytes> {
-        self.read_into(false, handle, offset, len).await
+        let bytes = self.read_into(false, handle, offset, len).await?;
+        if offset == 0 && is_header_for_journal(&bytes) {
+            self.0.handles.get(handle).iter().for_each(|it| it.backoff.lock().has_read_header = true);
+        }
+        Ok(bytes)
     }
 
     /// Like [`Self::read`], for the kernel's cache.

@@ -2,7 +2,7 @@
 //!
 //! A connection that finds the database busy sleeps and tries again, some twenty times in the first second, and
 //! counts only the sleeping against its timeout. So a refusal takes no round of the site log. But each try takes a read lock, is refused
-//! the write lock, and unlocks: three rounds, during which its read lock also keeps the writer from committing.
+//! the write lock, and unlocks: two rounds or three, during which its read lock also keeps the writer from committing.
 //! So a connection that keeps being refused is told that the database is busy at the first step of most tries.
 
 use std::sync::atomic::Ordering;
@@ -40,9 +40,12 @@ pub(crate) struct Backoff {
     pub(super) lost_name: Option<Address>,
     /// Whether it has taken an exclusive lock since then.
     pub may_write: bool,
-    /// Whether its present transaction is not its first.
-    pub(super) begins_again: bool,
+    /// Whether it has read the header of a database that is not in WAL mode.
+    pub has_read_header: bool,
+    /// Whether the first [steps](super::steps) of its present transaction share a round.
+    pub(super) begins_at_once: bool,
     refusals: usize,
+    was_refused: bool,
     to_cut_short: u8,
     answered_at: Option<Instant>,
     /// When it last stopped waiting for the index.
@@ -55,8 +58,8 @@ pub(crate) struct Backoff {
 
 impl Backoff {
     fn end(&mut self) {
-        let Self { lost_name, may_write, begins_again, .. } = *self;
-        *self = Self { lost_name, may_write, begins_again, ..Self::default() };
+        let Self { lost_name, may_write, has_read_header, begins_at_once, .. } = *self;
+        *self = Self { lost_name, may_write, has_read_header, begins_at_once, ..Self::default() };
     }
 
     /// The connection has had the last answer of a try.
@@ -64,9 +67,15 @@ impl Backoff {
         self.answered_at = Some(now);
     }
 
+    /// Whether it was refused the write lock a moment ago. It is true once for each refusal.
+    pub(super) fn take_refusal(&mut self) -> bool {
+        std::mem::take(&mut self.was_refused)
+    }
+
     fn note_refusal(&mut self) {
         self.to_cut_short = CUT_SHORT[self.refusals.min(CUT_SHORT.len() - 1)];
         self.refusals += 1;
+        self.was_refused = true;
     }
 
     /// Until when an ask for the index may wait, while `first` is first in line.

@@ -35,6 +35,7 @@ pub(crate) use self::closing::clear_up_after_dead_nodes;
 pub(crate) use self::index::{Index, IndexMemory};
 pub(crate) use self::removal::LastCommits;
 pub(crate) use self::slots::{Slots, Taken};
+pub(crate) use self::steps::is_header_for_journal;
 use crate::error::Cause;
 use crate::locks::lost::lock_is_lost;
 use crate::open::file::{OpenFile, State};

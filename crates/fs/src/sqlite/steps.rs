@@ -30,6 +30,12 @@ pub(super) const PENDING_BYTE: RangeInclusive<u64> = 0x4000_0000..=0x4000_0000;
 /// The one connection that may write has this byte.
 pub(super) const RESERVED_BYTE: RangeInclusive<u64> = 0x4000_0001..=0x4000_0001;
 
+/// Whether a file that begins so is a database that is not in WAL mode. SQLite reads that much as it opens one.
+pub(crate) fn is_header_for_journal(bytes: &[u8]) -> bool {
+    const WRITE_VERSION_AT: usize = 18;
+    bytes.starts_with(b"SQLite format 3\0") && bytes.get(WRITE_VERSION_AT) == Some(&1)
+}
+
 pub(super) fn is_step(lock: &Lock) -> bool {
     lock.family == Family::Posix && [PENDING_BYTE, RESERVED_BYTE, SHARED_BYTES].contains(&lock.range)
 }
@@ -55,23 +61,25 @@ fn while_beginning(before: &[Span], after: &[Span]) -> Option<Span> {
 }
 
 impl FileSystem {
-    /// For a `lock` that does not wait. A connection's first transaction begins step by step: one byte does not show that a program
-    /// is SQLite, and in WAL mode the third step gives it its place in [the queue for the index](Self::gives_way).
+    /// For a `lock` that does not wait. A first transaction begins step by step, unless the header has been read and is for a journal.
+    /// One byte does not show that a program is SQLite, and in WAL mode the third step is its place in [the queue for the index](Self::gives_way).
     pub(crate) fn foresight_to_lock(&self, handle: &Handle, lock: &Lock) -> Option<Foresight> {
         if !is_step(lock) || handle.of_samba().is_some() {
             return None;
         } else if !is_first_step(lock) {
             return Some(while_writing);
         }
-        let begins_again = handle.locks_database.load(Ordering::Relaxed);
-        handle.backoff.lock().begins_again = begins_again;
-        begins_again.then_some(while_beginning)
+        let mut connection = handle.backoff.lock();
+        connection.begins_at_once =
+            connection.has_read_header || handle.locks_database.load(Ordering::Relaxed);
+        connection.begins_at_once.then_some(while_beginning)
     }
 
     /// For giving up the range of `lock`. Readers leave the pending byte at once while there is a writer, or they could starve it.
+    /// One that is trying again to write is about to unlock anyway.
     pub(crate) fn foresight_to_unlock(&self, handle: &Handle, lock: &Lock) -> Option<Foresight> {
-        let is_third_step = is_first_step(lock) && handle.backoff.lock().begins_again;
+        let is_third_step = is_first_step(lock) && handle.backoff.lock().begins_at_once;
         let has_writer = || !self.0.site.seems_free(&Lock { range: RESERVED_BYTE, ..lock.clone() });
-        (is_third_step && !has_writer()).then_some(while_beginning)
+        (is_third_step && (handle.backoff.lock().take_refusal() || !has_writer())).then_some(while_beginning)
     }
 }
