@@ -63,7 +63,7 @@ pub use bytes::{
 pub use census::{Breakdown, Growing, OverQuota, Quota, Sums};
 pub use changes::{Applied, Cache, Change, Changes};
 pub use hawser_sitelog::{Index as Position, NodeStatus, Role};
-pub use locks::{Family, Fence, Holder, Lock, LostLock, Mode};
+pub use locks::{Family, Fence, Foresight, Holder, Lock, LostLock, Mode, Span};
 pub use order::Found;
 use order::{Answer, Order, Stamped};
 pub use planted::with_planted_fault;
@@ -266,7 +266,7 @@ impl Site {
         }
         let term = || self.0.log.group().borrow().term;
         let _waiting = (self.0.waiting.clone(), self.0.stopwatch.time_request());
-        let (began, first_term) = (Instant::now(), term());
+        let (began, first_term, since) = (Instant::now(), term(), self.view().position());
         *self.0.published.called_at.lock() = Some(began);
         let handling = if let Order::Unsynced(..) = order { Handling::Unsynced } else { Handling::Ordinary };
         let vacates = matches!(order.call(), Some(Call::Unlink(..) | Call::Rename { .. }));
@@ -286,7 +286,7 @@ impl Site {
         }
         // An election says nothing of how busy the site is.
         let call_time = if term() == first_term { began.elapsed() } else { Duration::ZERO };
-        self.wait_for_tenants(call_time, asked).await;
+        self.wait_for_tenants(since, call_time, asked).await;
         answer
     }
 
@@ -304,7 +304,8 @@ impl Site {
     }
 
     async fn submit_as(&self, order: Order, cargo: Cargo, handling: Handling) -> Answer {
-        tracing::trace!(call = ?order.call(), "asking for a round");
+        let is_lock = matches!(order, Order::Hold(..) | Order::HoldInTurn(..));
+        tracing::trace!(is_lock, call = ?order.call(), "asking for a round");
         let (at, stopwatch_ms) = (SystemTime::now().into(), self.stopwatch().as_millis() as u64);
         let stamped = Stamped { by: self.0.node, at, stopwatch_ms, order, cargo };
         let Some(stamped) = self.try_out(stamped).await else { return Answer::POISON };
