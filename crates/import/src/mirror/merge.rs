@@ -212,7 +212,8 @@ impl Pass {
         let mut step = Step::new(path, &Thing { place: thing.place.clone(), twin, ..known.clone() });
         if let Some(shown) = self.shown(known)? {
             let is_in_the_way = self.would_close_loop(thing, &shown)?;
-            match self.unmoved(known, &shown)?.filter(|_| !is_in_the_way) {
+            let stays = is_in_the_way || self.leaves_moved_directory(known, thing)?;
+            match self.unmoved(known, &shown)?.filter(|_| !stays) {
                 None if self.has_been_put_away(known, thing, &shown)? => {
                     step.remark = Some(PUT_AWAY);
                     let mode = shown.attrs.mode & !0o077;

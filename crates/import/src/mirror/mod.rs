@@ -6,6 +6,7 @@
 //! The tree is changed first, then held against each step's target, and only then is the step remembered. A pass that was
 //! interrupted finds its work done, and remembers it. A dry run is the same pass, on [another stage](stage).
 
+mod clearing;
 mod comparison;
 mod memory;
 mod merge;
@@ -87,7 +88,7 @@ struct Pass {
     queue: Vec<Step>,
     /// The things that it has found under other names, and so never removes.
     moved: HashSet<u64>,
-    /// The directories that are empty at the source.
+    /// The directories that the source has [cleared](clearing), once all of it has been listed.
     emptied: HashSet<u64>,
     /// The directories that it has added. Each stands for all in it.
     added: HashSet<u64>,

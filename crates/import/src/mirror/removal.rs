@@ -1,7 +1,8 @@
 //! Removes what the source no longer has.
 //!
 //! Invariant: only that goes which is still as a pass left it, and where. Whoever moves a directory moves all that is in it,
-//! so all of that stays if the source removes or empties the directory. While the source works in it, its deletes follow like its edits.
+//! so all of that stays if the source removes or [clears](super::clearing) the directory, and so does what the source moves out of it.
+//! While the source works in it, its deletes follow like its edits.
 //! A dry run names each thing that would go, or a directory above it that would go too.
 
 use std::collections::HashMap;
@@ -107,6 +108,17 @@ impl Pass {
             step.subject = Some(shown);
         }
         Ok(Some(step))
+    }
+
+    /// Whether the source has moved `known` out of a directory that has been moved in the tree, and so took it along.
+    pub(super) fn leaves_moved_directory(&self, known: &Thing, now: &Thing) -> Result<bool, Error> {
+        let still_above = self.memory.ancestry(now)?;
+        for above in &self.memory.ancestry(known)?[1..] {
+            if still_above[1..].iter().all(|it| it.id != above.id) && self.is_moved_in_tree(above)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The destination itself may be anywhere.

@@ -14,6 +14,7 @@ use std::time::{Duration, SystemTime};
 use hawser_model::{Body, Content, ContentId, Name, NameRules, ObjectId, Place, Time};
 use hawser_tree::{Companion, LOG_MAGIC};
 
+use super::clearing::Remains;
 use super::memory::{SourceInode, TOP, Thing};
 use super::steps::Effect;
 use super::tally::Trust;
@@ -49,6 +50,7 @@ struct Walk<'a> {
     missing: BTreeMap<u64, PathBuf>,
     /// Those of the directory that is being read, by their names as the tree compares them.
     missing_here: HashMap<Vec<u8>, Thing>,
+    remains: Remains,
     /// Directories whose times are set at the end.
     undated: Vec<(PathBuf, u64, Time)>,
 }
@@ -65,9 +67,9 @@ impl Source {
 }
 
 pub(super) fn walk(source: &Source, pass: &mut Pass) -> Result<(), Error> {
-    let (unlisted, missing, missing_here, undated) = Default::default();
+    let (unlisted, missing, missing_here, remains, undated) = Default::default();
     let rules = pass.stage.view().tree().genesis().names;
-    let mut walk = Walk { source, pass, rules, unlisted, missing, missing_here, undated };
+    let mut walk = Walk { source, pass, rules, unlisted, missing, missing_here, remains, undated };
     let (path, known) = (Path::new(""), walk.pass.memory.get(TOP)?);
     let top = Thing { id: TOP, ..walk.describe(path, None, &source.top)? };
     if known.as_ref().is_some_and(|it| identity(it) != identity(&top)) && walk.is_unfamiliar()? {
@@ -86,6 +88,7 @@ pub(super) fn walk(source: &Source, pass: &mut Pass) -> Result<(), Error> {
     }
     walk.pass.flush()?;
     source.top.check_loan()?;
+    walk.pass.emptied = walk.remains.cleared();
     for (id, path) in &walk.missing {
         walk.pass.remove(path, *id)?;
     }
@@ -112,9 +115,10 @@ impl Walk<'_> {
         }
         // In order, so that a pass takes the steps of its rehearsal.
         let names = BTreeSet::from_iter(handle.names()?);
-        self.pass.emptied.extend(names.is_empty().then_some(directory.id));
+        let within = self.pass.memory.within(directory.id)?;
+        self.remains.note(directory.id, &within, |name| names.contains(name));
         self.missing_here.clear();
-        for known in self.pass.memory.within(directory.id)? {
+        for known in within {
             if let Some(name) = os_name(&known).filter(|name| !names.contains(*name)) {
                 self.missing.insert(known.id, path.join(name));
                 self.missing_here.insert(self.key(name.as_bytes()), known);
