@@ -25,6 +25,10 @@
 #include <sys/xattr.h>
 
 #define PROTOCOL 2
+// Installing a release restarts no node, so the module also speaks the protocol of the release before.
+#define OLDEST_PROTOCOL 1
+// The first with READS and FLUSHES. A node that lacks them saves each write to a stream at once.
+#define PROTOCOL_OF_STREAMS 2
 // The hooks that must come before `streams_xattr`, which passes on no stream's read, flush, close or delete.
 #define ABOVE_STREAMS "hawser_streams"
 // The mount gives the node's data directory as this attribute. The socket is in there.
@@ -77,6 +81,7 @@ struct link {
     vfs_handle_struct *vfs;
     connection_struct *share;
     int socket;
+    uint8_t protocol;
     // Waits for the node to go, or for the moment to try it again.
     void *event;
     struct tevent_timer *news_timer;
@@ -147,6 +152,7 @@ static enum answer ask_for(struct link *link, struct request it, const char *tex
 {
     // First, since a link that is being freed has no user any more.
     if (link->socket < 0 || (it.handle && it.handle < link->first_handle)) return NO_NODE;
+    if (link->protocol < PROTOCOL_OF_STREAMS && (it.verb == FLUSHES || (it.verb == ACTS && it.flags == READS))) return YES;
     size_t text_bytes = text ? strnlen(text, MAX_TEXT_BYTES) : 0;
     struct { struct request head; char text[MAX_TEXT_BYTES]; } message = {.head = {
         it.verb, it.flags, htole16(text_bytes), htole32(user_of(link)), htole64(it.handle), htole64(it.file),
@@ -225,11 +231,11 @@ static void on_unasked(struct tevent_context *events, struct tevent_fd *event, u
     else if (received >= 0 || (errno != EAGAIN && errno != EINTR)) redial_soon(link);
 }
 
-static bool dial(struct link *link)
+static bool greet(struct link *link)
 {
     struct smbd_server_connection *server = link->share->sconn;
     struct GUID machine = server->client ? server->client->global->client_guid : (struct GUID){0};
-    struct request hello = {.verb = HELLO, .flags = PROTOCOL};
+    struct request hello = {.verb = HELLO, .flags = link->protocol};
     uint64_t halves[2];
     memcpy(halves, &machine, sizeof halves);
     hello.file = halves[0] ^ halves[1];
@@ -241,6 +247,16 @@ static bool dial(struct link *link)
     talloc_free(address);
     if (is_welcome) link->event = tevent_add_fd(server->ev_ctx, link, link->socket, TEVENT_FD_READ, on_unasked, link);
     return is_welcome && link->event;
+}
+
+// A node hangs up on a greeting in a protocol that it does not know.
+static bool dial(struct link *link)
+{
+    for (link->protocol = PROTOCOL; !greet(link); link->protocol--) {
+        hang_up(link);
+        if (link->protocol == OLDEST_PROTOCOL) return false;
+    }
+    return true;
 }
 
 static void on_redial(struct tevent_context *events, struct tevent_timer *timer, struct timeval now, void *data)
