@@ -183,6 +183,7 @@ impl Entry {
             | Action::WrittenBy { .. }
             | Action::InLayer(_)
             | Action::BackedUp { .. }
+            | Action::Besides(_)
             | Action::NoteLoss { .. }
             | Action::Stored
             | Action::Dropped

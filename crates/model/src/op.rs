@@ -234,14 +234,18 @@ pub enum Action {
         /// What a [`Self::Conceal`] of the version seen would name. These do not reach the new one.
         behind: Barriers,
     },
-    /// The file has just been deleted, since it goes on under a backup's name. If another site has changed who may use it meanwhile,
-    /// the primary closes the backup as far.
+    /// The file has just been deleted, since it goes on under a backup's name. If another site has meanwhile changed who may use it,
+    /// or moved it behind a barrier, the primary closes the backup as far.
     BackedUp {
         /// The file that it goes on as.
         backup: ObjectId,
         /// The [`Attrs::access_hash`] seen.
         access: [u8; 16],
+        /// The directory seen.
+        parent: ObjectId,
     },
+    /// The author knows that the file has [this backup](Self::BackedUp), so what the entry does to the file is not meant for that.
+    Besides(ObjectId),
 }
 
 /// What an [`Action::Absent`] says. Each says more than the one before.

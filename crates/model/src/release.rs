@@ -80,7 +80,7 @@ impl Level {
     pub const LAPSES: Self = Self(6);
     /// Adds the guards that a save brings along from the open of its file.
     pub const GUARDS_OF_OPENS: Self = Self(6);
-    /// Adds [`crate::Action::InLayer`], [`crate::Action::SameAs`] and [`crate::Action::BackedUp`].
+    /// Adds [`crate::Action::InLayer`], [`crate::Action::SameAs`], [`crate::Action::BackedUp`] and [`crate::Action::Besides`].
     pub const CARRIED_VERSIONS: Self = Self(6);
     /// Adds the marks on [`crate::Privileges`] and an [`crate::AccessChange`] by which a set-id bit passes to no other user or group.
     pub const BOUND_PRIVILEGES: Self = Self(6);

@@ -6,7 +6,7 @@ use hawser_model::{
     Action, Entry, EntryId, EntryRef, FleetChange, Lamport, ObjectId, Op, Origin, Sealed, Seen, codec,
 };
 use hawser_tree::storage::{Key, Table};
-use hawser_tree::{Journal, Regime, Tree};
+use hawser_tree::{Journal, PerhapsClosed, Regime, Tree};
 
 use crate::batch::{BatchError, TARGET_ENTRIES};
 use crate::charter::Charter;
@@ -41,7 +41,7 @@ pub(crate) struct Writer {
     /// Objects that a commit may have left alive without their newest bytes.
     pub perhaps_lost: BTreeSet<ObjectId>,
     /// At the primary, files whose backups a commit may have left more open than they are themselves.
-    perhaps_closed: BTreeSet<ObjectId>,
+    perhaps_closed: BTreeSet<PerhapsClosed>,
 }
 
 impl Writer {
@@ -81,8 +81,8 @@ impl Writer {
             self.write_all(tree, &ops.unwrap_or_default());
         }
         // A backup may have been renamed in turn. Rights only narrow, so that ends.
-        while let Some(id) = self.perhaps_closed.pop_first().filter(|_| tree.view().is_primary()) {
-            let ops = tree.view().closing_of_backups(id);
+        while let Some(file) = self.perhaps_closed.pop_first().filter(|_| tree.view().is_primary()) {
+            let ops = tree.view().closing_of_backups(file);
             self.write_all(tree, &ops);
         }
         // Only on a committed outcome, since a tentative one may yet turn out otherwise.
@@ -267,12 +267,9 @@ impl Writer {
             _ => op.action.may_revive() && id.origin.site == site,
         };
         self.perhaps_lost.extend(entry.ops.iter().filter(may_lose).map(|op| op.seen.object));
-        let may_close = |op: &&Op| {
-            op.action.changes_attributes()
-                || matches!(op.action, Action::BackedUp { .. } | Action::Move { .. })
-        };
-        let closing = entry.ops.iter().filter(|_| self.is_primary).filter(may_close);
-        self.perhaps_closed.extend(closing.map(|op| op.seen.object));
+        if self.is_primary {
+            self.perhaps_closed.extend(PerhapsClosed::by(entry));
+        }
         if let Some(run) = held.run {
             self.leave_run(tree, run, id);
         }

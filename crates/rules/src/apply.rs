@@ -302,8 +302,8 @@ pub fn apply(
         Action::SameAs { version, behind } => {
             Ok(carry((op.seen.object, object), seen, (*version, behind), around))
         }
-        &Action::BackedUp { backup, access } => {
-            branch.backup = Some(Box::new(Backup { of: seen.version.id, access, file: backup }));
+        &Action::BackedUp { backup, access, parent } => {
+            branch.backup = Some(Box::new(Backup { of: seen.version.id, access, parent, file: backup }));
             Ok(Outcome::Applied)
         }
         Action::Confine(_) if branch.head.id != seen.version.id => Ok(Outcome::AlreadyDone),
@@ -402,7 +402,7 @@ pub fn apply(
             }
             Ok(Outcome::Applied)
         }
-        Action::OnFork(_) | Action::After(_) => Ok(Outcome::Applied),
+        Action::OnFork(_) | Action::After(_) | Action::Besides(_) => Ok(Outcome::Applied),
         Action::Unread | Action::Reviewed if is_forgotten => Ok(Outcome::AlreadyDone),
         Action::Unread => Ok(unread::open(branch, &seen.version, context)),
         Action::Reviewed => Ok(unread::close(branch, seen.version.id)),

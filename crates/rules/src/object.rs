@@ -104,6 +104,8 @@ pub struct Backup {
     pub of: VersionId,
     /// Its [`Attrs::access_hash`], as whoever renamed it saw that.
     pub access: [u8; 16],
+    /// The directory in which they saw it.
+    pub parent: ObjectId,
     /// That file.
     pub file: ObjectId,
 }

@@ -36,6 +36,7 @@ pub use local::call::{
 };
 pub use local::rearrange::Arrangement;
 pub use local::regrant::Grants;
+pub use local::renames::PerhapsClosed;
 pub use local::rescue::Rescued;
 pub use local::resolution::{Resolution, Unfit};
 pub use local::sketch::DraftId;

@@ -57,7 +57,7 @@ impl Marks {
         let is_aside = matches!(
             (&op.action, step.outcome),
             (_, Outcome::Forked | Outcome::MoveMetMove | Outcome::DeleteMetEdit | Outcome::DeleteMetMove)
-                | (Action::Move { .. } | Action::OnFork(_), Outcome::Applied)
+                | (Action::Move { .. } | Action::OnFork(_) | Action::Besides(_), Outcome::Applied)
                 | (Action::Replace { .. }, _)
         );
         let edited = match step.outcome {

@@ -28,7 +28,7 @@ mod plan;
 pub(crate) mod rearrange;
 pub(crate) mod regrant;
 mod removals;
-mod renames;
+pub(crate) mod renames;
 mod repeat;
 mod replace;
 pub(crate) mod rescue;

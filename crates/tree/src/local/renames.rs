@@ -7,8 +7,9 @@
 //! - `mv draft hull` is a delete and a move, with an [`Action::Replace`]. If the move is skipped, the primary puts `hull` back.
 //! - `mv hull hull.old` is [a delete and a new file](Tree::make_backups), with an [`Action::RenamedFrom`].
 //!   Its [`Action::BackedUp`] has the primary close `hull.old` if another site has closed `hull` meanwhile, or moved it behind a barrier.
+//!   A site that has seen the rename says [`Action::Besides`], and then closes only the file that it names.
 
-use hawser_model::{Action, AttrChange, Level, ObjectId, Op, Seen, holds_values};
+use hawser_model::{Action, AttrChange, Entry, Level, ObjectId, Op, Seen, holds_values};
 
 use super::sketch::{Before, Slot};
 use crate::shown::face::Face;
@@ -17,7 +18,55 @@ use crate::{Arrival, Branch, Object, Tree, View};
 /// A slot of a draft that is being sealed, and the face that the entry gives it.
 pub(super) type Sealed = (Slot, Option<Face>);
 
+/// A file whose backups an entry may have left more open than it is itself.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct PerhapsClosed {
+    file: ObjectId,
+    /// The backups that the entry's author knew of, and has left alone.
+    known: Vec<ObjectId>,
+}
+
+impl PerhapsClosed {
+    /// Those that `entry` names.
+    pub fn by(entry: &Entry) -> impl Iterator<Item = Self> {
+        let besides = |op: &Op| match op.action {
+            Action::Besides(backup) => Some((op.seen.object, backup)),
+            _ => None,
+        };
+        let known = Vec::from_iter(entry.ops.iter().filter_map(besides));
+        let counts = |op: &&Op| may_close(&op.action) || matches!(op.action, Action::BackedUp { .. });
+        entry.ops.iter().filter(counts).map(move |op| {
+            let file = op.seen.object;
+            Self { file, known: known.iter().filter(|(of, _)| *of == file).map(|(_, it)| *it).collect() }
+        })
+    }
+}
+
+/// Whether it can change who may use a file.
+fn may_close(action: &Action) -> bool {
+    let is_harmless = |change: &AttrChange| {
+        matches!(change, AttrChange::Mtime(_)) || change.xattr().is_some_and(|(name, _)| holds_values(name))
+    };
+    match action {
+        Action::Move { from, to, .. } => from.parent != to.parent,
+        Action::SetAttrs(changes) => !changes.iter().all(is_harmless),
+        _ => action.changes_attributes(),
+    }
+}
+
 impl View<'_> {
+    /// What says that `ops` are not meant for the backups that this site knows their files to have.
+    pub(super) fn word_on_backups(&self, ops: &[Op]) -> Vec<Op> {
+        let mut word = Vec::new();
+        for &Op { seen, .. } in ops.iter().filter(|op| may_close(&op.action)) {
+            let record = self.decoded(seen.object);
+            let branches = record.admitted_object().into_iter().flat_map(|it| &it.branches);
+            let backups = branches.filter_map(|branch| branch.backup.as_deref());
+            word.extend(backups.map(|backup| Op { seen, action: Action::Besides(backup.file) }));
+        }
+        word
+    }
+
     /// What follows a draft's other operations, to tie each file that it deletes to the rename that did so.
     pub(super) fn ties_of_renames(&self, slots: &[&Sealed]) -> Vec<Op> {
         let is_deleted = |slot: &&Slot| slot.now.is_none() && !slot.absorbed;
@@ -35,8 +84,8 @@ impl View<'_> {
                         .find(|(slot, was)| slot.backups.contains(&face.ino) && was.body == face.body);
                     let Some((_, was)) = original else { continue };
                     ops.push(Op { seen: face.seen, action: Action::RenamedFrom(was.seen) });
-                    let action =
-                        Action::BackedUp { backup: face.seen.object, access: was.attrs.access_hash() };
+                    let (access, parent) = (was.attrs.access_hash(), was.place.parent);
+                    let action = Action::BackedUp { backup: face.seen.object, access, parent };
                     ops.extend(
                         (self.level() >= Level::CARRIED_VERSIONS).then_some(Op { seen: was.seen, action }),
                     );
@@ -75,16 +124,18 @@ impl View<'_> {
     }
 
     /// What cuts the backups of a file down to its own readers, if a site that had not seen the rename has changed its rights or moved it.
-    pub fn closing_of_backups(&self, id: ObjectId) -> Vec<Op> {
+    pub fn closing_of_backups(&self, PerhapsClosed { file: id, known }: PerhapsClosed) -> Vec<Op> {
         let (record, mut ops) = (self.decoded(id), Vec::new());
         let Some(object) = &record.object else { return ops };
-        for backup in object.branches.iter().filter_map(|branch| branch.backup.as_deref()) {
+        let backups = object.branches.iter().filter_map(|branch| branch.backup.as_deref());
+        for backup in backups.filter(|backup| !known.contains(&backup.file)) {
             let Some(original) = self.find(object, Seen { object: id, version: backup.of }) else { continue };
             let rights = Some(object.attrs_of(&original)).filter(|it| it.access_hash() != backup.access);
-            // The delete has given way to a move, if the file is still there.
-            let moved = Some(&object.branches[original.branch])
-                .filter(|it| it.removal().is_none() && it.mover().is_some());
-            let behind = moved.map(|it| self.barriers_needed(it.place.parent)).unwrap_or_default();
+            // The renamer has taken it out from behind the barriers of its former directory on purpose.
+            let moved_to =
+                Some(object.branches[original.branch].place.parent).filter(|it| *it != backup.parent);
+            let behind = moved_to.map(|it| &self.barriers_needed(it) - &self.barriers(backup.parent));
+            let behind = behind.unwrap_or_default();
             // Only a file that says so itself is this one's backup.
             let file = self
                 .object(backup.file)

@@ -121,6 +121,7 @@ impl Tree<'_> {
         };
         ops.extend(Vec::from_iter(changed.filter_map(confine)));
         let all = Vec::from_iter(sealed.iter().flat_map(|(_, slots)| slots));
+        ops.extend(self.view().word_on_backups(&ops));
         ops.extend(self.view().ties_of_renames(&all));
         ops.extend(self.view().credits(&all));
         ops.extend(self.view().ties_of_repeats(&all));

@@ -271,6 +271,7 @@ impl Reference {
             | Action::WrittenBy { .. }
             | Action::RepeatOf(_)
             | Action::BackedUp { .. }
+            | Action::Besides(_)
             | Action::Lapse(_) => Rule::Create,
             Action::Forget => self.forget(*seen),
             Action::Lack { .. } => Rule::Lack,
