@@ -96,6 +96,7 @@ impl Tree<'_> {
     /// The drafts keep their time: a program on a node that outlived the others may yet finish its save.
     /// The greatest timestamp in the log is `latest`.
     pub fn start_cold(&mut self, latest: Lamport) {
+        self.header.last_ino.0 += UNSYNCED_INODES;
         self.doubt_overtaken();
         self.doubt_drafts(latest);
         for id in self.view().sealable_drafts() {
@@ -103,6 +104,10 @@ impl Tree<'_> {
         }
     }
 }
+
+/// A cold start skips this many inode numbers, which creates that a power cut has undone may have given out.
+/// The site log is synced at least once in each file of 2 MiB, and a create takes more than 32 bytes of that.
+const UNSYNCED_INODES: u64 = 1 << 16;
 
 /// Of the last serial that these rows gave out in that life.
 fn life_key(origin: Origin) -> Vec<u8> {
