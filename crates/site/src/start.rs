@@ -105,15 +105,26 @@ impl Site {
         let me = member(NodeAddr { id: net.node(), address: config.address });
         let seeds = config.seeds.iter().cloned().map(member).collect();
         let ballast = content.ballast().clone();
-        let store = store.with_ballast(ballast.clone());
-        let log_config =
-            sitelog::Config { ballast, ..sitelog::Config::new(config.dir.join(LOG_DIR), me, seeds) };
-        let machine = Machine::new(store, content.clone(), published.clone(), neighbours.clone());
-        let opened = log_thread::open(log_config, machine, Calls(net.clone()), &net).await;
-        let log = opened.map_err(|error| match damage {
-            Some(damage) => StartError::BeyondRepair(damage, error),
-            None => StartError::Log(error),
-        })?;
+        let log_config = sitelog::Config {
+            ballast: ballast.clone(),
+            ..sitelog::Config::new(config.dir.join(LOG_DIR), me, seeds)
+        };
+        let open_log = |store: Store| {
+            let store = store.with_ballast(ballast.clone());
+            let machine = Machine::new(store, content.clone(), published.clone(), neighbours.clone());
+            log_thread::open(log_config.clone(), machine, Calls(net.clone()), &net)
+        };
+        let log = match (open_log(store).await, damage) {
+            (Err(error), Some(damage)) => {
+                let rows = config.dir.join(ROWS_DIR);
+                let store = crate::bytes::blocking(move || Store::acquit(&rows)).await;
+                let store = store.ok_or(StartError::BeyondRepair(damage, error))?;
+                tracing::warn!("nothing can replace the metadata, but it reads well now; check the disk");
+                check_level(&store)?;
+                open_log(store).await?
+            }
+            (opened, _) => opened?,
+        };
 
         let site = Self(Arc::new(Shared {
             node: net.node(),
@@ -231,14 +242,16 @@ fn open_stores(
         }
         Err(error) => return Err(error.into()),
     };
-    let level = hawser_tree::level(store.snapshot());
-    if level > hawser_model::Release::THIS.highest {
-        return Err(crate::UnknownLevel(level).into());
-    }
+    check_level(&store)?;
     let content = hawser_content::Store::open_with(&dir.join(CONTENT_DIR), Default::default(), remote)?;
     // The log stores bytes before it says how many nodes there are.
     content.keep_parity(true);
     Ok((store, damage, content))
+}
+
+fn check_level(store: &Store) -> Result<(), crate::UnknownLevel> {
+    let level = hawser_tree::level(store.snapshot());
+    if level > hawser_model::Release::THIS.highest { Err(crate::UnknownLevel(level)) } else { Ok(()) }
 }
 
 pub(crate) fn member(NodeAddr { id, address }: NodeAddr) -> sitelog::Member {

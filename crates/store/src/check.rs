@@ -1,11 +1,40 @@
 //! Looking for damage in the files, where a read of the rows might be answered from memory.
 
+use std::fs::{self, File};
 use std::io;
+use std::path::Path;
 
 use fjall::AbstractTree;
 
 use crate::generation::Generation;
-use crate::{OpenError, Snapshot, marker};
+use crate::{OpenError, Snapshot, Store, marker};
+
+impl Store {
+    /// Opens a store that has been condemned, if all of it reads well now. One wrong read proves nothing.
+    pub fn acquit(dir: &Path) -> Option<Self> {
+        marker::read_damaged(dir).ok()??;
+        forget_cached_tables(dir).ok()?;
+        let (store, mut checked) = (Self::open_current(dir).ok()?, None);
+        while let next @ Some(_) = store.snapshot().check_table(checked).ok()? {
+            checked = next;
+        }
+        marker::write_current(dir, store.snapshot().parts()?.0.number).ok()?;
+        Some(store)
+    }
+}
+
+/// The kernel may still have what it has misread.
+fn forget_cached_tables(dir: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        if path.is_dir() {
+            forget_cached_tables(&path)?;
+        } else if crate::is_final(&path) {
+            hawser_reserve::forget_cache(&File::open(path)?)?;
+        }
+    }
+    Ok(())
+}
 
 impl Snapshot {
     /// Checks the next file of rows after the one numbered `after`, and returns its number, if there is one.

@@ -181,7 +181,7 @@ impl Generation {
         let next = match &error {
             OpenError::Damaged { reason, .. } => {
                 self.condemn(reason);
-                "Start the node again, and it will fetch a good copy from the other nodes of its site"
+                "Start the node again. It will fetch a good copy from the other nodes of its site, or without any, check its own"
             }
             _ => "Check the disk and its free space, then start the node again",
         };

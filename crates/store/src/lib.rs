@@ -5,7 +5,7 @@
 //! holds some prefix of its commits, and the *notes* written with each batch say which.
 //!
 //! Reads have no errors. A node that meets damage marks the directory and stops, and the next
-//! [`Store::open`] reports it, so that the rows are fetched again from a neighbour.
+//! [`Store::open`] reports it, so that the rows are fetched again from a neighbour. Without one, [`Store::acquit`] looks again.
 
 mod check;
 mod generation;
@@ -99,6 +99,13 @@ pub struct Store {
 impl Store {
     /// Opens the store in `dir`, which is empty if there is none.
     pub fn open(dir: &Path) -> Result<Self, OpenError> {
+        match marker::read_damaged(dir)? {
+            Some(reason) => Err(OpenError::Damaged { dir: dir.to_owned(), reason }),
+            None => Self::open_current(dir),
+        }
+    }
+
+    fn open_current(dir: &Path) -> Result<Self, OpenError> {
         let Some(number) = marker::read_current(dir)? else {
             return Ok(Self::blank(dir));
         };

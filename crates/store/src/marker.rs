@@ -13,19 +13,23 @@ const FORMAT: u8 = 1;
 pub(crate) const CURRENT: &str = "current";
 const DAMAGED: &str = "damaged";
 
-/// The generation in use, if there has ever been one.
-pub(crate) fn read_current(dir: &Path) -> Result<Option<u64>, OpenError> {
-    let read = |name: &str| match fs::read(dir.join(name)) {
+fn read(dir: &Path, name: &str) -> Result<Option<Vec<u8>>, OpenError> {
+    match fs::read(dir.join(name)) {
         Ok(bytes) => Ok(Some(bytes)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(OpenError::Io(dir.to_owned(), error)),
-    };
-    let damaged = |reason: String| OpenError::Damaged { dir: dir.to_owned(), reason };
-
-    if let Some(reason) = read(DAMAGED)? {
-        return Err(damaged(String::from_utf8_lossy(&reason).into_owned()));
     }
-    let Some(bytes) = read(CURRENT)? else { return Ok(None) };
+}
+
+/// What a read has found wrong, if anything.
+pub(crate) fn read_damaged(dir: &Path) -> Result<Option<String>, OpenError> {
+    Ok(read(dir, DAMAGED)?.map(|reason| String::from_utf8_lossy(&reason).into_owned()))
+}
+
+/// The generation in use, if there has ever been one.
+pub(crate) fn read_current(dir: &Path) -> Result<Option<u64>, OpenError> {
+    let damaged = |reason: String| OpenError::Damaged { dir: dir.to_owned(), reason };
+    let Some(bytes) = read(dir, CURRENT)? else { return Ok(None) };
     match checked(&bytes).and_then(<[u8]>::split_first) {
         Some((&FORMAT, number)) if let Ok(number) = number.try_into() => Ok(Some(u64::from_be_bytes(number))),
         Some((&found, _)) => Err(OpenError::Format { dir: dir.to_owned(), found }),

@@ -440,10 +440,17 @@ fn checking_finds_one_changed_bit_in_a_table_and_the_next_start_can_be_told() {
     let table = dir.path().join(format!("1/keyspaces/1/tables/{}", flushed.expect("a table")));
     let mut bytes = fs::read(&table).unwrap();
     bytes[1000] ^= 1;
-    fs::write(table, bytes).unwrap();
+    fs::write(&table, &bytes).unwrap();
     assert!(matches!(store.snapshot().check_table(None), Err(OpenError::Damaged { .. })));
     store.snapshot().condemn("a test");
     assert!(matches!(Store::open(dir.path()), Err(OpenError::Damaged { .. })));
+
+    drop(store);
+    assert!(Store::acquit(dir.path()).is_none());
+    bytes[1000] ^= 1;
+    fs::write(table, bytes).unwrap();
+    assert!(Store::acquit(dir.path()).is_some());
+    assert!(!Store::open(dir.path()).unwrap().is_blank());
 }
 
 #[test]
