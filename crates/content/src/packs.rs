@@ -14,7 +14,7 @@ use hawser_reserve::{Ballast, PIECE_BYTES, is_full};
 use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 
-use crate::disk::{is_lost_data, read_around_bad_sectors, read_in_passing, write_out};
+use crate::disk::{is_lost_data, read_in_passing, write_out};
 use crate::layout::{Kind, Layout};
 use crate::parity::{self, FrailStripe, OpenStripe, SEAL_BYTES, Seal};
 use crate::record::{self, Location, PackId, Position};
@@ -440,7 +440,9 @@ impl Packs {
         let (bytes, is_whole) = match File::open(self.path(from.pack)) {
             Ok(file) => {
                 hawser_reserve::forget_cache(&file)?;
-                read_around_bad_sectors(&file, from.offset.into()..u64::MAX)?
+                let (bytes, gaps) =
+                    hawser_reserve::read_around_bad_sectors(&file, from.offset.into()..u64::MAX)?;
+                (bytes, gaps.is_empty())
             }
             Err(error) => {
                 let mut bytes =

@@ -14,10 +14,12 @@
 mod ballast;
 mod cache;
 mod runway;
+mod sectors;
 
 pub use ballast::{Ballast, PIECE_BYTES};
 pub use cache::{forget_cache, read_past_cache, write_anew};
 pub use runway::Runway;
+pub use sectors::{SECTOR_BYTES, is_bad_sector, read_around_bad_sectors};
 
 use std::fs::{File, Metadata};
 use std::io;

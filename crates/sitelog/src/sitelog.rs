@@ -147,6 +147,7 @@ impl Drop for Handle {
 async fn load(config: &Config, machine: &Machine) -> Result<Store, OpenError> {
     let dir = config.dir.clone();
     let read = move || {
+        wal::replace_unreadable(&dir)?;
         if wal::restore(&dir)? {
             tracing::warn!("the site log was damaged, and has been mended from its mirror; check the disk");
         }

@@ -12,7 +12,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use hawser_model::codec;
-use hawser_reserve::{Ballast, is_full};
+use hawser_reserve::{Ballast, is_full, read_around_bad_sectors};
 
 use super::spare::{CACHED_PIECE_BYTES, SEGMENT_BYTES};
 use super::{Opening, frame, list, path, sync_dir};
@@ -76,7 +76,7 @@ impl Mirror {
     }
 }
 
-fn write(file: &File, bytes: &[u8], offset: usize) -> io::Result<()> {
+pub(super) fn write(file: &File, bytes: &[u8], offset: usize) -> io::Result<()> {
     for (piece, at) in bytes.chunks(CACHED_PIECE_BYTES).zip((offset..).step_by(CACHED_PIECE_BYTES)) {
         file.write_all_at(piece, at as u64)?;
     }
@@ -97,18 +97,29 @@ pub(crate) fn restore(dir: &Path) -> io::Result<bool> {
     Ok(has_restored)
 }
 
-fn read_mirror(dir: &Path, segment: u64) -> Vec<u8> {
-    fs::read(mirror_path(dir, segment)).unwrap_or_else(|error| {
-        if error.kind() != io::ErrorKind::NotFound {
-            tracing::warn!("cannot read the mirror of the site log: {error}");
+/// What can be read of a mirror.
+#[derive(Default)]
+pub(super) struct Mirrored {
+    pub bytes: Vec<u8>,
+    pub gaps: Vec<Range<usize>>,
+}
+
+/// The file that is the mirror of `segment`, if that has one.
+pub(super) fn read(dir: &Path, segment: u64) -> Mirrored {
+    match File::open(mirror_path(dir, segment)).and_then(|it| read_around_bad_sectors(&it, 0..u64::MAX)) {
+        Ok((bytes, gaps)) => Mirrored { bytes, gaps },
+        Err(error) => {
+            if error.kind() != io::ErrorKind::NotFound {
+                tracing::warn!("cannot read the mirror of the site log: {error}");
+            }
+            Mirrored::default()
         }
-        Vec::new()
-    })
+    }
 }
 
 /// Makes a blank file for a segment that only the mirror has, if that follows one which ends at `previous_end`.
 fn restore_file(dir: &Path, segment: u64, previous_end: usize) -> io::Result<bool> {
-    let copy = read_mirror(dir, segment);
+    let copy = read(dir, segment).bytes;
     let opening = frame::decode(segment, &copy, 0).and_then(|body| codec::decode::<Opening>(body).ok());
     let Some(opening) = opening.filter(|opening| opening.previous_end == previous_end) else {
         return Ok(false);
@@ -121,7 +132,7 @@ fn restore_file(dir: &Path, segment: u64, previous_end: usize) -> io::Result<boo
 
 /// Returns where the segment's frames end.
 fn restore_frames(dir: &Path, segment: u64, has_restored: &mut bool) -> io::Result<usize> {
-    let (copy, bytes, mut offset) = (read_mirror(dir, segment), fs::read(path(dir, segment))?, 0);
+    let (copy, bytes, mut offset) = (read(dir, segment).bytes, fs::read(path(dir, segment))?, 0);
     let copy = &copy[..copy.len().min(bytes.len())];
     loop {
         if let Some(body) = frame::decode(segment, &bytes, offset) {

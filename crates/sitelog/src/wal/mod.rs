@@ -8,6 +8,7 @@ mod log;
 mod mirror;
 mod salvage;
 mod spare;
+mod unreadable;
 mod writer;
 
 use std::collections::VecDeque;
@@ -21,6 +22,7 @@ use self::frame::End;
 pub(crate) use self::log::{Head, Log, Record};
 pub(crate) use self::mirror::restore;
 pub(crate) use self::salvage::{Salvage, mend};
+pub(crate) use self::unreadable::replace_unreadable;
 pub(crate) use self::writer::Writer;
 
 /// The first frame of a segment. It makes all older segments unnecessary, but for their entries.
