@@ -54,7 +54,7 @@ pub use shown::conflict_name::attributed_name;
 pub use shown::depth::MAX_DEPTH;
 pub use shown::frozen::Frozen;
 pub use shown::held::{Held, Latecomers};
-pub use shown::lock_name::is_lock_name;
+pub use shown::lock_name::{MAX_LOCK_BYTES, is_lock_name};
 pub use shown::log_note::{LOG_OF_XATTR, LogNote, Pairing};
 pub use shown::record::Admitted;
 pub use tree::Tree;

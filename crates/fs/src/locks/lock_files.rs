@@ -9,8 +9,6 @@ use hawser_tree::{At, Call};
 use crate::FileSystem;
 use crate::attributes::STICKY;
 
-/// They hold a user's and a machine's name. Anything larger may be somebody's work.
-const MAX_BYTES: u64 = 4096;
 /// How a swap file of vim's begins, which may have any size.
 const SWAP_MAGIC: &[u8] = b"b0VIM";
 
@@ -42,7 +40,7 @@ pub(crate) fn is_shortened_mark_of(mark: &Name, document: &Name) -> bool {
 impl FileSystem {
     async fn is_only_a_mark(&self, body: &Body) -> bool {
         match *body {
-            Body::File(content) if content.size > MAX_BYTES => {
+            Body::File(content) if content.size > hawser_tree::MAX_LOCK_BYTES => {
                 self.0.site.read(content, 0, SWAP_MAGIC.len()).await.is_ok_and(|start| start == SWAP_MAGIC)
             }
             _ => matches!(body, Body::File(_) | Body::Symlink(_)),

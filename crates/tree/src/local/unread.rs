@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 use super::Journal;
 use super::edit::Edit;
 use super::supplanted::{Missed, Route};
+use crate::shown::companion::may_be_database;
 use crate::shown::face::Face;
+use crate::shown::lock_name::may_be_lock;
 use crate::shown::record::Record;
 use crate::storage::{Key, Table, decode_row};
 use crate::{At, Basis, Call, Companion, Manner, RenameMode, Tree, View, is_lock_name};
@@ -91,7 +93,9 @@ impl View<'_> {
     /// Lock files, and what SQLite keeps beside a database, are replaced and removed unread as a matter of course.
     pub(super) fn is_work(&self, at: &At) -> bool {
         let database = Companion::of(&at.name).and_then(|(_, name)| self.file_named(&At { name, ..*at }));
-        !is_lock_name(&at.name) && database.is_none()
+        let is_lock = is_lock_name(&at.name)
+            && self.file_named(at).is_none_or(|it| may_be_lock(&at.name, &it.leader().body));
+        !is_lock && database.is_none_or(|it| !may_be_database(&it.leader().body))
     }
 
     /// The lasting record of a version, open or closed.

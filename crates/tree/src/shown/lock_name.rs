@@ -1,6 +1,9 @@
 //! The names of the small files by which programs say that a document is open, such as `hull.dwl`.
 
-use hawser_model::Name;
+use hawser_model::{Body, Name};
+
+/// No lock file is larger, but for vim's swap files.
+pub const MAX_LOCK_BYTES: u64 = 4096;
 
 /// Those of Office and SolidWorks, of LibreOffice, and of Emacs.
 const PREFIXES: [&[u8]; 3] = [b"~$", b".~lock.", b".#"];
@@ -12,6 +15,17 @@ pub fn is_lock_name(name: &Name) -> bool {
     let name = name.as_bytes();
     let ends_with =
         |suffix: &&[u8]| name[name.len().saturating_sub(suffix.len())..].eq_ignore_ascii_case(suffix);
-    let is_swap = matches!(name, [b'.', .., b'.', b's', b'w', b'a'..=b'p']);
-    is_swap || PREFIXES.iter().any(|prefix| name.starts_with(prefix)) || SUFFIXES.iter().any(ends_with)
+    is_swap_name(name)
+        || PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+        || SUFFIXES.iter().any(ends_with)
+}
+
+/// Whether a file has both the name and the size of one.
+pub(crate) fn may_be_lock(name: &Name, body: &Body) -> bool {
+    let is_large = matches!(body, Body::File(content) if content.size > MAX_LOCK_BYTES);
+    is_lock_name(name) && (!is_large || is_swap_name(name.as_bytes()))
+}
+
+fn is_swap_name(name: &[u8]) -> bool {
+    matches!(name, [b'.', .., b'.', b's', b'w', b'a'..=b'p'])
 }
