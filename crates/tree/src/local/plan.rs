@@ -91,17 +91,21 @@ impl Tree<'_> {
                 _ => true,
             };
             require(still_meant, CallError::Changed)?;
-            self.make_call(uid, call, (Agent::Command, later_saves), journal)?;
+            let serial = self.header.serial;
+            let left = self.make_call(uid, call, (Agent::Command, later_saves), journal)?;
+            left.filter(|_| !plan.clears_up).inspect(|file| self.note_saved_by_command(file, serial));
             // What waits for a lock must not come through between two calls either.
             self.touched.files = self.freeze_changed_files();
         }
         for (dir, thing) in &plan.goods {
             let Imported { name, body, mtime, attrs } = thing.clone();
             let create = Call::Create { at: At { dir: *dir, name }, body, attrs, held_by: None, basis: None };
-            if let Some(Item { ino, .. }) = self
+            let serial = self.header.serial;
+            if let Some(file @ Item { ino, .. }) = self
                 .make_call(uid, &create, (Agent::Command, LaterSaves::Dropped), journal)?
                 .filter(|it| !it.body.is_directory())
             {
+                self.note_saved_by_command(&file, serial);
                 let changes = vec![AttrChange::Mtime(mtime)];
                 self.call(uid, &Call::SetAttrs { ino, changes, atime: None }, journal)?;
             }

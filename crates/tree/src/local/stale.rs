@@ -12,7 +12,7 @@ use crate::view::{Directory, Thing};
 use crate::{Ino, Item, Manner, Remains, View};
 
 impl View<'_> {
-    /// Whether another site saved `file`, or a version that it may have been made from here.
+    /// Whether another site or a command saved `file`, or a version that it may have been made from here.
     pub fn may_hold_foreign_work(&self, file: &Item) -> bool {
         file.author != self.site() || self.record(file.seen.object).adopted.is_some()
     }

@@ -1,5 +1,7 @@
 //! The rule for unread work: **whoever replaces or removes another site's version without proof of having read it leaves a copy or a record.**
 //!
+//! What `restore`, `resolve` or a mirror's pass has saved counts as another site's, since no program here has written it.
+//!
 //! The rule compares what is shown before and after a call, and so holds whatever the call did in between. A program that is known
 //! to work from an earlier version leaves a copy ([`stale`](super::stale), [`unseen`](super::unseen)). Any other leaves a record:
 //!
@@ -18,9 +20,9 @@ use super::supplanted::{Missed, Route};
 use crate::shown::companion::may_be_database;
 use crate::shown::face::Face;
 use crate::shown::lock_name::may_be_lock;
-use crate::shown::record::Record;
+use crate::shown::record::{Adopted, Record};
 use crate::storage::{Key, Table, decode_row};
-use crate::{At, Basis, Call, Companion, Manner, RenameMode, Tree, View, is_lock_name};
+use crate::{At, Basis, Call, Companion, Item, Manner, RenameMode, Tree, View, is_lock_name};
 
 /// This begins the rows of `Table::Meta` that hold the passing records, by version.
 const PASSING: &[u8] = b"unread";
@@ -161,7 +163,12 @@ impl Edit<'_, '_> {
             let is_concurrent = is_side
                 || missed.contains(&was.seen)
                 || has_strayed && (is_deleted || is_replaced && !is_read);
-            let is_own_work = was.author.site != self.by.site || has_strayed || is_side;
+            // What has only been carried along is still its writer's work, also once the original has been forgotten.
+            let is_orphan = adopted.is_some_and(|it| view.branch_of(it.seen).is_none())
+                && view.named_writer(&was).site != self.by.site;
+            let is_own_work = was.author.site != self.by.site || has_strayed || is_side || is_orphan;
+            // A command that replaces what a command has saved overlooks nothing.
+            let adopted = adopted.filter(|it| agent == Agent::Program || it.seen != was.seen);
             let has_work = |it: &Seen| {
                 view.old_version(*it).is_none_or(|old| old.version.body != Body::File(Content::EMPTY))
             };
@@ -239,6 +246,18 @@ fn goes_on_as(was: &Face, is: &Face) -> bool {
 }
 
 impl Tree<'_> {
+    /// Call it when a command has left `file`. If its version is later than the `serial` before, no program here has seen it.
+    pub(super) fn note_saved_by_command(&mut self, file: &Item, serial: u64) {
+        let Seen { object, version } = file.seen;
+        if version.origin == self.header.origin
+            && version.serial > serial
+            && file.body.bytes_apart().is_some()
+        {
+            let adopted = Some(Adopted { seen: file.seen, serial: self.header.serial });
+            self.store(object, Record { adopted, ..self.view().record(object) });
+        }
+    }
+
     /// Closes the records of `versions`, for the user `uid`.
     pub(super) fn close_records(&mut self, uid: u32, versions: &[Seen], journal: &mut dyn Journal) {
         let ops = Vec::from_iter(versions.iter().filter_map(|it| self.view().closing_record(*it)));

@@ -36,7 +36,7 @@ pub(crate) struct Record {
     pub last_saves: Vec<(Ino, LastSaves)>,
     /// For those of its versions that this site has [moved or kept](crate::shown::choice).
     pub choices: Vec<Choice>,
-    /// The last version from another site that this one has carried on, which an editor here may not have seen.
+    /// The last version from another site that this one has carried on, or that a command has saved, which an editor here may not have seen.
     pub adopted: Option<Adopted>,
     /// What is shown while other sites' changes [wait for a lock](crate::shown::frozen), unless there is a draft.
     pub frozen: Option<Vec<Face>>,
@@ -81,7 +81,7 @@ pub(crate) struct Maker {
     pub new_until_ms: u64,
 }
 
-/// Another site's version, whose work goes on in one of this site's.
+/// A version that no program here has written, and whose work goes on in one of this site's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Adopted {
     /// As programs were shown it.
