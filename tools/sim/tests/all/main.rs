@@ -36,4 +36,5 @@ mod succession;
 mod theft;
 mod unfinished;
 mod units;
+mod values;
 mod withdrawals;
