@@ -74,3 +74,40 @@ fn a_file_that_gets_a_backups_name_keeps_its_history() {
     texts.dedup();
     assert_eq!(texts, ["=b", "=a"]);
 }
+
+/// Terne renames `hull` to `hull.old`, unaware of Skarv's `acts`. Only its owner may enter `private`.
+fn backups_against(acts: &[Act]) -> [Story; 2] {
+    let before =
+        [mkdir("private"), chmod("private", 0o700), mkdir("open"), write("hull", "a"), chmod("hull", 0o644)];
+    let race = Race { before: &before, skarv: acts, terne: &[mv("hull", "hull.old")] };
+    [race.skarv_first(), race.terne_first()]
+}
+
+fn chmod(path: &str, mode: u16) -> Act {
+    Act::Chmod(path.into(), mode)
+}
+
+fn mode_of_backup(story: &Story) -> u16 {
+    story.0.view(LUNDE).lookup(Ino::ROOT, &Name::new("hull.old").unwrap()).unwrap().attrs.mode
+}
+
+#[test]
+fn a_backup_is_closed_if_its_file_has_been_put_away_meanwhile() {
+    let put_away = [mv("hull", "private/hull")];
+    let in_two_steps = [mv("hull", "open/hull"), mkdir("open/d"), mv("open/hull", "private/hull")];
+    for story in backups_against(&put_away).into_iter().chain(backups_against(&in_two_steps)) {
+        assert_eq!(mode_of_backup(&story), 0o600);
+        let story = story.at(TERNE, &[chmod("hull.old", 0o664)]).settle();
+        let story = story.at(SKARV, &[mv("private/hull", "private/keel")]).settle();
+        assert_eq!(mode_of_backup(&story), 0o664);
+    }
+}
+
+#[test]
+fn whoever_knows_of_a_backup_closes_only_the_file_that_they_name() {
+    for later in [mv("open/hull", "private/hull"), chmod("open/hull", 0o600)] {
+        for story in backups_against(&[mv("hull", "open/hull")]) {
+            assert_eq!(mode_of_backup(&story.at(SKARV, std::slice::from_ref(&later)).settle()), 0o644);
+        }
+    }
+}

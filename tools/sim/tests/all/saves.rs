@@ -686,3 +686,15 @@ fn the_copy_of_a_strayed_edit_does_not_make_its_author_the_one_who_deleted_it() 
     let deleters = Vec::from_iter(View::new(&rows).remains(ObjectId::ROOT, None).map(|it| it.by.uid));
     assert_eq!(deleters, [7]);
 }
+
+#[test]
+fn no_inode_number_is_given_out_again_when_a_power_cut_has_undone_its_create() {
+    let number = |story: &Story, name: &str| {
+        let name = hawser_model::Name::new(name).unwrap();
+        story.0.view(SKARV).lookup(hawser_tree::Ino::ROOT, &name).unwrap().ino
+    };
+    let story = Story::after(&[]).step(Step::Backup(SKARV)).begin(SKARV, &[Act::Open("soundings".into())]);
+    let undone = number(&story, "soundings");
+    let story = story.step(Step::Restore(SKARV)).at(SKARV, &[write("hull", "lines")]);
+    assert!(number(&story, "hull") > undone);
+}
