@@ -15,7 +15,7 @@ At level 6 the log says that a version is only *carried*.
 | It is committed if its original is | `is_ashore` walks back. One that has claimed its name does not |
 | It claims no name by itself | `InLayer` now keeps parts apart without a `Claim`. All parts claim if a save of one would |
 | A stale save carries the parts that it was read with | As forks in the same entry, which are not landed by it |
-| A backup is closed with its original | `BackedUp` has the rights that the renamer saw. The primary narrows the backup when the original's differ, and leaves it to its owner if the original has been moved behind a barrier |
+| A backup is closed with its original | `BackedUp` has the rights that the renamer saw. The primary narrows the backup when the original's differ, and leaves it to its owner if the original has been moved behind a barrier. A site that has seen the rename says `Besides`, since timestamps cannot tell its changes from concurrent ones |
 
 At any level an index saves no other part, and `--keep both` names a layer's parts after its save.
 
@@ -43,4 +43,3 @@ These were weighed by reading, and have no numbers.
 - A carried part stays committed when another site's edit has replaced its original, as the original would. A new primary may never have had those bytes. Seeds 9007199254743646 and 9007199254744385 break `NeverEarly` so, of 3,000 with units.
   To call it tentative then would break `CommitIsFinal` instead, far more often.
   Seed 9007199254741415 does break that: the original is moved and deleted ashore, and the carried part becomes a tentative copy.
-- If the renamed file outlives its delete, a later move of it into a closed folder closes the backup too.
