@@ -82,7 +82,7 @@ impl Level {
     pub const GUARDS_OF_OPENS: Self = Self(6);
     /// Adds the questions by which a call waits for other nodes' kernels to drop only what it has changed itself.
     pub const OWN_REFRESHES: Self = Self(6);
-    /// Adds [`crate::Action::InLayer`], [`crate::Action::SameAs`] and [`crate::Action::BackedUp`].
+    /// Adds [`crate::Action::InLayer`], [`crate::Action::SameAs`], [`crate::Action::BackedUp`] and [`crate::Action::Besides`].
     pub const CARRIED_VERSIONS: Self = Self(6);
     /// Adds the marks on [`crate::Privileges`] and an [`crate::AccessChange`] by which a set-id bit passes to no other user or group.
     pub const BOUND_PRIVILEGES: Self = Self(6);
