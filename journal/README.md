@@ -19,6 +19,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 ## Conflicts and saves
 
 - [The conflict rules](conflict-rules.md)
+- [A report costs what it prints](kept-reports.md)
 - [What proves a reading](proof-of-reading.md)
 - [Two members of a group make the same folder](group-folders.md)
 - [What shows while bytes are on their way](arrivals.md), which replaces the mechanism of [keeping the old revision](revisions.md)

@@ -963,3 +963,9 @@ The reader found these faults in the runner, and mended them:
 | `history_gives_way_oldest_first_…` | It saves again if a sweep has lifted the disk above 42 MiB free while the oldest version is still there | As strict, by a reader. It reads the free space first, as that reader asked |
 | Six older stories | Their temporary folder is on the story's own disk, and the runner gives them the risks that `lib.sh` accepts | As strict, by a reader |
 | The reference, for locks | It demands a wait only where the folder's mark is in the log, and was before the command | Still stricter than before it demanded any, by a reader |
+
+## Kept reports
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's "the conflicts changed unannounced" | It checked that the counts by directory change only when `conflict_changes` grows, which the kept count relied on. It now checks that the kept conflicts, with their ids and authors, equal a search after every command | Awaited |

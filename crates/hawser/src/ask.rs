@@ -14,7 +14,7 @@ use crate::escape::{plain, progress, say, stdout};
 use crate::print;
 
 /// Only `wait` should take longer than this. A node that does is paused or stuck.
-const ANSWER_LIMIT: Duration = Duration::from_secs(60);
+pub(crate) const ANSWER_LIMIT: Duration = Duration::from_secs(60);
 
 pub(crate) fn invite(args: args::Invite) -> Result<()> {
     match ask(&find(args.node)?, Request::Invite { site: args.site, lifetime: args.expires })? {
@@ -107,7 +107,11 @@ pub(crate) fn ask(data: &Path, request: Request) -> Result<Response> {
 }
 
 pub(crate) fn ask_within(data: &Path, request: Request, limit: Duration) -> Result<Response> {
-    let (mut client, started) = (Client::ask(data, &request)?, Instant::now());
+    answer_within(&mut Client::ask(data, &request)?, limit)
+}
+
+pub(crate) fn answer_within(client: &mut Client, limit: Duration) -> Result<Response> {
+    let started = Instant::now();
     loop {
         match client.next(Some(limit.saturating_sub(started.elapsed())))? {
             Some(Response::Waiting(_)) => {}

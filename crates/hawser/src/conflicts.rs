@@ -1,7 +1,7 @@
 //! `hawser conflicts` and `hawser resolve`.
 
 use std::ffi::OsString;
-use std::io::{self, Write};
+use std::io::{self, BufWriter, Write};
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
@@ -12,7 +12,8 @@ use hawser_node::{Client, ConflictReport, Request, Resolution, Response, UnreadF
 
 use crate::args::{BadUsage, Query, Running};
 use crate::ask::{ask, find, find_past_path, find_path, follow, unexpected};
-use crate::escape::plain;
+use crate::conflict_pages::Incoming;
+use crate::escape::{Escaping, plain, unless_unread};
 use crate::print;
 
 #[derive(clap::Args)]
@@ -26,8 +27,8 @@ pub(crate) struct List {
 
 /// What `--with-unread` prints.
 #[derive(serde::Serialize)]
-struct Listing {
-    conflicts: Vec<ConflictReport>,
+struct Listing<'a> {
+    conflicts: &'a Incoming,
     unread: Vec<UnreadFolder>,
 }
 
@@ -77,27 +78,34 @@ pub(crate) fn list(List { query: args, with_unread }: List) -> Result<()> {
         Some(path) => find_path(args.node, path)?,
         None => (find(args.node)?, Vec::new()),
     };
-    let conflicts = match ask(&data, Request::Conflicts(under.clone()))? {
-        Response::Conflicts(conflicts) => conflicts,
-        other => return Err(unexpected(other)),
+    let conflicts = Incoming::ask(&data, &under)?;
+    let unread = || match follow(Client::ask(&data, &Request::UnreadFolders(under.clone()))?, None)? {
+        Response::UnreadFolders(folders) => Ok(folders),
+        other => Err(unexpected(other)),
     };
-    if args.json && !with_unread {
-        return print::either(true, conflicts.as_slice(), in_words);
-    }
-    let unread = match ask(&data, Request::UnreadFolders(under)) {
-        Ok(Response::UnreadFolders(folders)) => folders,
-        Ok(other) => return Err(unexpected(other)),
-        Err(error) if with_unread => return Err(error),
-        // A node that has yet to be upgraded does not know the question.
-        Err(error) => {
-            writeln!(io::stderr(), "Records of unread work are left out: {error}")?;
-            Vec::new()
+    let out = &mut BufWriter::new(Escaping(io::stdout().lock()));
+    let mut print = || -> Result<()> {
+        if with_unread {
+            in_json(out, &Listing { unread: unread()?, conflicts: &conflicts })?;
+        } else if args.json {
+            in_json(out, &conflicts)?;
+        } else {
+            in_words(out, &conflicts)?;
+            match unread() {
+                Ok(folders) => unread_in_words(out, &folders)?,
+                // A node that has yet to be upgraded does not know the question.
+                Err(error) => writeln!(io::stderr(), "Records of unread work are left out: {error}")?,
+            }
         }
+        Ok(out.flush()?)
     };
-    print::either(args.json, &Listing { conflicts, unread }, |out, listing| {
-        in_words(out, &listing.conflicts)?;
-        unread_in_words(out, &listing.unread)
-    })
+    // A reader that has gone, as `head` does, has all that it wants.
+    print().or_else(|error| Ok(unless_unread(Err(error.downcast::<io::Error>()?))?))
+}
+
+fn in_json(out: &mut dyn Write, report: &impl serde::Serialize) -> io::Result<()> {
+    serde_json::to_writer_pretty(&mut *out, report)?;
+    writeln!(out)
 }
 
 pub(crate) fn resolve(args: Resolve) -> Result<()> {
@@ -128,7 +136,21 @@ pub(crate) fn resolve(args: Resolve) -> Result<()> {
     }
 }
 
-fn in_words(out: &mut dyn Write, conflicts: &[ConflictReport]) -> io::Result<()> {
+fn in_words(out: &mut dyn Write, conflicts: &Incoming) -> Result<()> {
+    let mut open = 0;
+    for page in conflicts.pages() {
+        let page = page?;
+        page_in_words(out, &page)?;
+        open += page.len() as u64;
+    }
+    match open {
+        0 => writeln!(out, "No open conflicts.")?,
+        open => writeln!(out, "{}.", print::count(open, "open conflict"))?,
+    }
+    Ok(out.flush()?)
+}
+
+fn page_in_words(out: &mut dyn Write, conflicts: &[ConflictReport]) -> io::Result<()> {
     for ConflictReport { id, kind, path, copy_path, time, summary, choices, .. } in conflicts {
         writeln!(out, "{}  ({kind}, {})\n  {}", plain(path), print::time(time), plain(summary))?;
         if let Some(copy) = copy_path {
@@ -141,10 +163,7 @@ fn in_words(out: &mut dyn Write, conflicts: &[ConflictReport]) -> io::Result<()>
         }
         writeln!(out)?;
     }
-    match conflicts.len() {
-        0 => writeln!(out, "No open conflicts."),
-        open => writeln!(out, "{}.", print::count(open as u64, "open conflict")),
-    }
+    out.flush()
 }
 
 fn unread_in_words(out: &mut dyn Write, folders: &[UnreadFolder]) -> io::Result<()> {

@@ -8,6 +8,7 @@ mod ask;
 mod backup;
 mod bucket;
 mod bundle;
+mod conflict_pages;
 mod conflicts;
 mod escape;
 mod failover;

@@ -101,6 +101,11 @@ impl NameRules {
         a == b || self.key(&a.0) == self.key(&b.0)
     }
 
+    /// Likewise, for each name of two paths.
+    pub fn same_path(self, a: &[Name], b: &[Name]) -> bool {
+        a.len() == b.len() && a.iter().zip(b).all(|(a, b)| self.same(a, b))
+    }
+
     /// Whether two names that are the same by these rules are different ones to people, as `Maße` and `Masse` are.
     /// One directory cannot have both, and neither may be taken for the other.
     pub fn confuse(self, a: &Name, b: &Name) -> bool {

@@ -79,11 +79,18 @@ impl Caller {
     /// Like [`Self::may_list`] for a caller who has typed the first so many names of the path, and need only pass their directories.
     pub(crate) fn may_find(&self, view: &View, dir: Ino, typed: usize) -> bool {
         let above = std::iter::successors(Some(dir), |dir| Some(view.locate(*dir)?.dir));
-        let may_use = |(depth, dir)| {
-            view.stat(dir)
-                .is_ok_and(|it| self.may(&it.attrs, if depth < typed { SEARCH } else { READ | SEARCH }))
-        };
+        let may_use = |(depth, dir)| view.stat(dir).is_ok_and(|it| self.may_pass(&it.attrs, depth < typed));
         self.is_administrator() || Vec::from_iter(above).into_iter().rev().enumerate().all(may_use)
+    }
+
+    /// Likewise, given the attributes of each directory from the root down.
+    pub(crate) fn may_find_through(&self, dirs: &[Attrs], typed: usize) -> bool {
+        self.is_administrator()
+            || dirs.iter().enumerate().all(|(depth, dir)| self.may_pass(dir, depth < typed))
+    }
+
+    fn may_pass(&self, dir: &Attrs, knows_name: bool) -> bool {
+        dir.grants(self.uid, &self.groups, if knows_name { SEARCH } else { READ | SEARCH })
     }
 
     /// Whether this caller could list and enter a directory.

@@ -12,9 +12,10 @@ use tokio::sync::watch;
 use tokio::task::block_in_place;
 
 use crate::access::Caller;
+use crate::conflicts::{Visible, summary};
 use crate::serve::Node;
 use crate::status::spell;
-use crate::who::site_name;
+use crate::who::{Who, site_name};
 
 const LINES_A_SECTION: usize = 500;
 
@@ -49,7 +50,8 @@ impl Steward for AnnexSteward {
 
 impl Node {
     async fn status_text(&self, caller: &Caller) -> Result<String, String> {
-        let (conflicts, notices) = (self.all_conflicts(caller).await?, self.notices(caller, &[]).await?);
+        let (conflicts, notices) =
+            (self.list_conflicts(caller, &[]).await?, self.notices(caller, &[]).await?);
         let unread = self.unread_folders(caller, &[]).await?;
         let (contact, unsaved) = (self.wan.contact().await.unwrap_or_default(), self.unsaved().await);
         let rows = self.fresh().await?;
@@ -79,10 +81,7 @@ impl Node {
             ));
             lines.extend(section("Not yet ashore: other changes", others.into_iter().map(|it| it.0)));
 
-            let (own, others): (Vec<_>, Vec<_>) = conflicts.iter().partition(|it| it.uid == caller.uid);
-            let conflicts =
-                [own, others].concat().into_iter().map(|it| format!("{}: {}", it.path, it.summary));
-            lines.extend(section("Conflicts", conflicts));
+            lines.extend(conflict_section(&conflicts, caller.uid));
             if !unread.is_empty() {
                 let folders = unread.iter().map(|it| format!("{}: {}", it.path, it.in_words().join("; ")));
                 lines.extend(section("Folders with work that was replaced unread", folders));
@@ -95,6 +94,19 @@ impl Node {
             lines.iter().map(|line| line.replace(char::is_control, "?") + "\r\n").collect()
         }))
     }
+}
+
+/// The user's own come first.
+fn conflict_section(conflicts: &Visible, uid: u32) -> Vec<String> {
+    let (list, mut who) = (&conflicts.list, Who::default());
+    let others = std::iter::once_with(|| list.by_authors(move |author| author != uid)).flatten();
+    conflicts.look(|view| {
+        let lines = list.by_authors(move |author| author == uid).chain(others).map(|kept| {
+            let conflict = conflicts.conflict(view, kept);
+            format!("{}: {}", spell(&conflict.path), summary(view, &conflict, &mut who))
+        });
+        section_of("Conflicts", list.count() as usize, lines).collect()
+    })
 }
 
 /// Only the first of a long backlog are looked at, so the count is of those that are listed.
@@ -112,7 +124,16 @@ fn may_be_saved_by(view: &View, ino: Ino, uid: u32) -> bool {
 }
 
 fn section(title: &str, items: impl ExactSizeIterator<Item = String>) -> impl Iterator<Item = String> {
-    let more = (items.len() > LINES_A_SECTION).then(|| format!("and {} more", items.len() - LINES_A_SECTION));
-    let heading = [String::new(), format!("{title} ({})", items.len())];
+    section_of(title, items.len(), items)
+}
+
+/// It takes only those of the `count` items that it prints.
+fn section_of(
+    title: &str,
+    count: usize,
+    items: impl Iterator<Item = String>,
+) -> impl Iterator<Item = String> {
+    let more = (count > LINES_A_SECTION).then(|| format!("and {} more", count - LINES_A_SECTION));
+    let heading = [String::new(), format!("{title} ({count})")];
     heading.into_iter().chain(items.take(LINES_A_SECTION).chain(more).map(|item| format!("  {item}")))
 }

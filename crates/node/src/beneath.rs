@@ -106,11 +106,10 @@ impl Node {
                     count(child, &|it| it.incoming_files += 1);
                 }
             });
-        let mut conflicts = self.conflicts.by_directory(caller, &view);
-        let own_conflicts = conflicts.remove(&dir).unwrap_or(0);
-        for (inner, conflicts) in conflicts {
-            let place = view.stat(inner).ok().filter(|_| inner != Ino::ROOT).map(|inner| inner.place);
-            count(place.and_then(|place| climber.child_above(place)), &|it| it.conflicts += conflicts);
+        let (path, mut own_conflicts) = (view.path(dir)?, 0);
+        for folder in self.conflicts_to_count(caller, &path).folders() {
+            own_conflicts += if folder.dir == dir { folder.count } else { 0 };
+            count(folder.path.get(path.len()).cloned(), &|it| it.conflicts += folder.count);
         }
         total.conflicts += own_conflicts;
 

@@ -18,8 +18,8 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::conflict_count::ConflictCount;
 use crate::home::{Home, Identity};
+use crate::kept::Kept;
 use crate::{Console, Error, control, neighbours};
 
 /// How long a step of stopping may wait for a majority. Nothing that was saved depends on any of them.
@@ -66,7 +66,8 @@ pub(crate) struct Node {
     pub(crate) data: PathBuf,
     pub(crate) console: Option<Arc<Console>>,
     pub(crate) backups: crate::backups::Backups,
-    pub(crate) conflicts: ConflictCount,
+    pub(crate) conflicts: Kept<hawser_tree::KeptConflicts>,
+    pub(crate) unread_count: Kept<hawser_tree::UnreadCount>,
     pub(crate) listed_conflicts: crate::conflicts::Listed,
     pub(crate) summaries: crate::summaries::Summaries,
     /// What is on the disk of them.
@@ -225,6 +226,8 @@ impl Node {
         Ok(Self {
             identity,
             wan: Wan::new(site.clone(), net.clone(), config),
+            conflicts: Kept::new(&site, Default::default),
+            unread_count: Kept::new(&site, Default::default),
             site,
             net: net.clone(),
             fs: OnceLock::new(),
@@ -235,7 +238,6 @@ impl Node {
             backups: crate::backups::Backups::open(home.dir()),
             data: home.dir().into(),
             console: options.console.clone(),
-            conflicts: ConflictCount::default(),
             surroundings: home.surroundings().into(),
             bursts: Default::default(),
             summaries,
@@ -358,6 +360,7 @@ impl Node {
         });
         let node = self.clone();
         tasks.spawn(async move { node.watch_for_bursts().await });
+        tasks.spawn(self.clone().keep_ahead());
         tasks.spawn(crate::clock::watch(self.clone()));
         let wan = self.wan.clone();
         tasks.spawn_on(async move { wan.run().await }, &hawser_net::bulk::runtime());

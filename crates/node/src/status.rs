@@ -20,6 +20,16 @@ const MAJORITY_LIMIT: Duration = Duration::from_secs(5);
 
 impl Node {
     pub(crate) async fn site_report(&self, caller: &Caller) -> SiteReport {
+        let report = self.report_without_counts(caller).await;
+        block_in_place(|| SiteReport {
+            open_conflicts: self.conflicts_to_count(caller, &[]).count(),
+            unread_records: self.unread_count.read(|count, _| count.get()).1,
+            ..report
+        })
+    }
+
+    /// It lacks the numbers of conflicts and of records, which take a node that has just started some time.
+    pub(crate) async fn report_without_counts(&self, caller: &Caller) -> SiteReport {
         let fresh = async { (self.unsaved().await, self.fresh().await) };
         let ((unsaved, fresh), contact) = tokio::join!(fresh, self.contact());
         let superseded = self.superseded_alarm().await;
@@ -51,8 +61,6 @@ impl Node {
                 arrivals::awaited(caller, &view, view.held().take(1).map(|it| it.entry))
             }),
             outgoing_bytes: totals.outgoing_bytes,
-            open_conflicts: block_in_place(|| self.conflicts.by_directory(caller, &view).values().sum()),
-            unread_records: block_in_place(|| view.lasting_unread().count() as u64),
             tree_digest: totals.digest.to_string(),
             truncated_csn: log.floor().0,
             reclaiming_waits_for: block_in_place(|| crate::retention::holding_back(&rows)),

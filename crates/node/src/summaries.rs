@@ -67,7 +67,7 @@ impl Node {
     }
 
     async fn summary(&self) -> Summary {
-        let report = self.site_report(&Caller::ROOT).await;
+        let report = self.report_without_counts(&Caller::ROOT).await;
         Summary {
             nodes: report.nodes.len(),
             nodes_down: report.nodes.iter().filter(|node| node.role == "down").count(),

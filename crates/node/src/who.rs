@@ -49,5 +49,11 @@ pub(crate) fn site_name(view: &View, site: SiteId) -> String {
 
 /// Eight digits that stand for `what`, for a person to type.
 pub(crate) fn short_id(what: &impl serde::Serialize) -> String {
-    blake3::hash(&hawser_model::codec::encode(what)).to_hex()[..8].to_owned()
+    format!("{:08x}", digest(what) >> 32)
+}
+
+/// A number that stands for `what`.
+pub(crate) fn digest(what: &impl serde::Serialize) -> u64 {
+    let hash = blake3::hash(&hawser_model::codec::encode(what));
+    u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

@@ -87,6 +87,7 @@ pub(crate) struct Published {
     pub time_passed: Mutex<Duration>,
     pub retired: crate::bytes::Retired,
     pub marks: crate::census::Marks,
+    pub row_feeds: Mutex<crate::row_feed::RowFeeds>,
 }
 
 impl Published {
@@ -103,6 +104,7 @@ impl Published {
             time_passed: Mutex::default(),
             retired: Default::default(),
             marks: crate::census::Marks::new(data),
+            row_feeds: Mutex::default(),
         }
     }
 

@@ -30,6 +30,8 @@ pub(crate) struct Machine {
     neighbours: Arc<Neighbours>,
     /// What has been applied since the last commit.
     changes: Changes,
+    /// The keys of those that have gone to the store since the last view.
+    stored: Vec<Arc<hawser_tree::ChangedKeys>>,
     effects: Effects,
     /// On the bytes that came with it.
     pins: Vec<Pin>,
@@ -47,8 +49,19 @@ impl Machine {
         published: Arc<Published>,
         neighbours: Arc<Neighbours>,
     ) -> Self {
-        let (changes, effects, pins, position) = Default::default();
-        Self { store, content, published, neighbours, changes, effects, pins, replaced: true, position }
+        let (changes, stored, effects, pins, position) = Default::default();
+        Self {
+            store,
+            content,
+            published,
+            neighbours,
+            changes,
+            stored,
+            effects,
+            pins,
+            replaced: true,
+            position,
+        }
     }
 
     fn publish(&mut self) {
@@ -66,6 +79,9 @@ impl Machine {
         if let Some(change) = &change {
             self.published.retired.count(change, [&self.published.view(), &view], &self.content);
         }
+        let changed = Some(take(&mut self.stored)).filter(|_| !replaced);
+        let previous = self.published.row_feeds.lock().publish(view.clone(), &changed);
+        drop(previous);
         self.published.publish(view, change);
         self.pins.clear();
         if called {
@@ -155,6 +171,7 @@ impl StateMachine for Machine {
     fn commit(&mut self, position: Index, notes: &[(u64, Option<Bytes>)]) -> io::Result<()> {
         self.position = position;
         self.published.marks.note(position, &self.changes);
+        self.stored.push(hawser_tree::ChangedKeys::of(&self.changes).into());
         self.store.commit(take(&mut self.changes), notes)?;
         self.published.digests.note(position, self.store.snapshot());
         self.publish();

@@ -12,6 +12,7 @@
 mod allotment;
 mod header;
 mod history;
+mod kept;
 mod levels;
 mod local;
 mod office;
@@ -29,6 +30,9 @@ pub use hawser_rules::{
 };
 pub use header::{Digest, Totals};
 pub use history::{MAX_VERSIONS, PastVersion, Reader, Remains, Standing, is_fleeting};
+pub use kept::{
+    ChangedKeys, ConflictFolder, ConflictList, KeptConflict, KeptConflicts, Refresh, UnreadCount,
+};
 pub use levels::level;
 pub use local::call::{
     At, Basis, Call, CallError, Event, Fate, Ino, LastSaves, LastShown, Manner, NO_NODE, Overwrites, Remover,
@@ -59,6 +63,6 @@ pub use shown::record::Admitted;
 pub use tree::Tree;
 pub use view::wards::{Amount, Ward, WardCount};
 pub use view::{
-    Conflict, ConflictKind, Cursor, DraftInfo, Holding, Item, Listed, Need, Page, Past, Relative, Target,
-    View, Want, kinship,
+    Conflict, ConflictId, ConflictKind, Cursor, DraftInfo, Holding, Item, Listed, Need, Page, Past, Relative,
+    Target, View, Want, kinship,
 };

@@ -1,20 +1,22 @@
 //! Explains conflicts, and settles them.
 
+mod list;
 mod listed;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hawser_model::{Name, SiteName};
 use hawser_replica::{Command, Refusal};
-use hawser_tree::{CallError, Conflict, ConflictKind, Plan, Resolution, Stamp, View};
+use hawser_tree::{CallError, Conflict, ConflictId, ConflictKind, Plan, Resolution, Stamp, View};
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 
 use crate::access::Caller;
 use crate::serve::Node;
 use crate::status::spell;
-use crate::who::{Who, short_id, site_name};
+use crate::who::{Who, digest, site_name};
 use crate::{ConflictReport, Deed, ResolveReport};
+pub(crate) use list::Visible;
 pub(crate) use listed::Listed;
 use listed::Shown;
 
@@ -28,29 +30,14 @@ pub enum Which {
 }
 
 impl Node {
+    /// All at once, for a command line of an earlier release.
     pub(crate) async fn conflicts(
         &self,
         caller: &Caller,
         under: &[Name],
     ) -> Result<Vec<ConflictReport>, String> {
-        let rows = self.fresh().await?;
-        Ok(block_in_place(|| {
-            let (view, mut who) = (rows.tree(), Who::default());
-            let found = visible(caller, &view, under.len(), |it| is_within(&view, it, under));
-            let reports = Vec::from_iter(found.iter().map(|it| report(caller, &view, it, &mut who)));
-            let shown = found.iter().map(|it| (it.path.clone(), digests(&view, it)));
-            self.listed_conflicts.note(caller.uid, |path| begins_with(&view, path, under), shown);
-            reports
-        }))
-    }
-
-    /// For the mount's list, which any program may ask for without its user having looked.
-    pub(crate) async fn all_conflicts(&self, caller: &Caller) -> Result<Vec<ConflictReport>, String> {
-        let rows = self.fresh().await?;
-        Ok(block_in_place(|| {
-            let (view, mut who) = (rows.tree(), Who::default());
-            visible(caller, &view, 0, |_| true).iter().map(|it| report(caller, &view, it, &mut who)).collect()
-        }))
+        let visible = self.list_conflicts(caller, under).await?;
+        Ok(block_in_place(|| visible.pages().flatten().collect()))
     }
 
     /// What a wait for this site and `sites`, or else for all, has left out. It counts the files whose directories the caller could enter,
@@ -90,35 +77,49 @@ impl Node {
         which: &Which,
         how: &Resolution,
     ) -> Result<ResolveReport, String> {
-        let rows = self.fresh().await?;
-        let listed = &self.listed_conflicts;
+        let named = match which {
+            Which::At(path) => self.select_conflicts(caller, path, |all, view| all.at(view, path)).await?,
+            Which::Id(id) => self.conflicts_with_ids(caller, std::slice::from_ref(id)).await?,
+        };
+        let (listed, rules) = (&self.listed_conflicts, named.rows.tree().genesis().names);
         let (path, is_last, (plan, report)) = block_in_place(|| {
-            let view = rows.tree();
-            let conflict = find(caller, &view, which, how)?;
+            let view = named.rows.tree();
+            let conflict =
+                choose(named.list.iter().map(|it| named.conflict(&view, it)).collect(), which, how)?;
             let discards = !matches!(how, Resolution::KeepBoth(_) | Resolution::Dismiss);
-            let is_by_path = matches!(which, Which::At(_));
-            if discards
-                && is_by_path
-                && listed.differs(caller.uid, &conflict.path, &digests(&view, &conflict))
-            {
-                let path = spell(&conflict.path);
+            let needs_a_look = discards && matches!(which, Which::At(_));
+            let was_shown = listed.has_shown(rules, caller.uid, &conflict.path, &digests(&view, &conflict));
+            let path = spell(&conflict.path);
+            if needs_a_look && was_shown == Some(false) {
                 return Err(format!(
                     "{path} or its copy has changed since you listed it\nhint: look again, with `hawser conflicts`"
                 ));
             }
-            let is_last = view.conflicts().iter().filter(|it| it.path == conflict.path).count() == 1;
             let decision = decide(caller, &view, &conflict, how)?;
-            if discards && is_by_path && !listed.has_shown(caller.uid, &conflict.path) {
-                let path = spell(&conflict.path);
+            if needs_a_look && was_shown.is_none() {
                 return Err(format!(
                     "you have not listed {path} on this node, so this could discard a save that you have not seen\nhint: look first, with `hawser conflicts`"
                 ));
             }
-            Ok((conflict.path, is_last, decision))
+            let (_, at_path) = self.conflicts.read(|all, view| {
+                let rivals = all.at(view, &conflict.path);
+                rivals.iter().filter(|it| it.conflict(view).path == conflict.path).count()
+            });
+            Ok((conflict.path, at_path <= 1, decision))
         })?;
+        drop(named);
         self.carry_out(caller, plan).await?;
-        listed.note_settled(caller.uid, &path, is_last);
+        listed.note_settled(rules, caller.uid, &path, is_last);
         Ok(report)
+    }
+
+    pub(crate) async fn conflicts_with_ids<'a>(
+        &'a self,
+        caller: &'a Caller,
+        ids: &[String],
+    ) -> Result<Visible<'a>, String> {
+        let ids = BTreeSet::from_iter(ids.iter().filter_map(|id| ConflictId::parse(id)));
+        self.select_conflicts(caller, &[], |all, _| all.with_ids(&ids)).await
     }
 
     pub(crate) async fn carry_out(&self, caller: &Caller, plan: Plan) -> Result<(), String> {
@@ -138,37 +139,7 @@ impl Node {
 
 /// By the fleet's rules for names.
 pub(crate) fn is_same(view: &View, one: &[Name], other: &[Name]) -> bool {
-    let rules = view.genesis().names;
-    one.len() == other.len() && one.iter().zip(other).all(|(a, b)| rules.same(a, b))
-}
-
-fn begins_with(view: &View, path: &[Name], start: &[Name]) -> bool {
-    path.get(..start.len()).is_some_and(|it| is_same(view, it, start))
-}
-
-pub(crate) fn is_within(view: &View, conflict: &Conflict, path: &[Name]) -> bool {
-    begins_with(view, &conflict.path, path) || is_at(view, conflict, path)
-}
-
-fn is_at(view: &View, conflict: &Conflict, path: &[Name]) -> bool {
-    [&conflict.path].into_iter().chain(&conflict.copy_path).any(|own| is_same(view, own, path))
-}
-
-/// The conflicts that pass `is_wanted`, less all that the caller could not find by listing directories, from a path of `typed` names.
-fn visible(
-    caller: &Caller,
-    view: &View,
-    typed: usize,
-    is_wanted: impl Fn(&Conflict) -> bool,
-) -> Vec<Conflict> {
-    let may_see = |path: &Vec<Name>| {
-        caller.resolve(view, &path[..path.len() - 1]).is_ok_and(|dir| caller.may_list(view, dir))
-    };
-    let conflicts =
-        view.conflicts().into_iter().filter(|it| is_wanted(it) && caller.may_find(view, it.dir, typed));
-    conflicts
-        .map(|mut conflict| Conflict { wanted: conflict.wanted.take().filter(may_see), ..conflict })
-        .collect()
+    view.genesis().names.same_path(one, other)
 }
 
 pub(crate) fn plan(
@@ -181,12 +152,7 @@ pub(crate) fn plan(
     if caller.may_call(view, &plan.calls[0]) { Ok(plan) } else { Err("permission denied".to_owned()) }
 }
 
-fn find(caller: &Caller, view: &View, which: &Which, how: &Resolution) -> Result<Conflict, String> {
-    let typed = if let Which::At(path) = which { path.len() } else { 0 };
-    let mut named = visible(caller, view, typed, |conflict| match which {
-        Which::Id(wanted) => id(view, conflict) == *wanted,
-        Which::At(path) => is_at(view, conflict, path),
-    });
+fn choose(mut named: Vec<Conflict>, which: &Which, how: &Resolution) -> Result<Conflict, String> {
     let is_about_copies = !matches!(how, Resolution::Redo | Resolution::Dismiss);
     let is_apt = |conflict: &Conflict| conflict.copy_path.is_some() == is_about_copies;
     if named.iter().any(is_apt) {
@@ -230,19 +196,12 @@ fn decide(
 
 const SEE_LIST: &str = "hint: `hawser conflicts` shows what can be done";
 
-/// The same at every site that shows the same versions at the same paths.
-pub(crate) fn id(view: &View, conflict: &Conflict) -> String {
-    let holder = conflict.path.last().and_then(|name| view.lookup(conflict.dir, name).ok());
-    let versions = [view.stat(conflict.ino).ok(), holder].map(|item| item.map(|item| (item.seen, item.body)));
-    // Another version can come to either path, and is then what the user has looked at.
-    short_id(&(conflict.kind, conflict.site, versions, &conflict.path, &conflict.copy_path))
-}
-
 fn digests(view: &View, conflict: &Conflict) -> Shown {
     let holder = conflict.path.last().and_then(|name| view.lookup(conflict.dir, name).ok());
-    let [own, holder] = [view.stat(conflict.ino).ok(), holder].map(|item| short_id(&item.map(|it| it.body)));
-    let side = short_id(&(conflict.kind, conflict.site, &own, &conflict.copy_path));
-    Shown { id: id(view, conflict), side, own, holder }
+    let [own, holder] =
+        [view.stat(conflict.ino).ok(), holder].map(|item| digest(&item.map(|it| it.body)) as u32);
+    let side = digest(&(conflict.kind, conflict.site, own, &conflict.copy_path)) as u32;
+    Shown { id: view.conflict_id(conflict), side, own, holder }
 }
 
 /// The ways in which the caller can settle it just now.
@@ -252,21 +211,25 @@ pub(crate) fn choices(caller: &Caller, view: &View, conflict: &Conflict) -> Vec<
 }
 
 pub(crate) fn report(caller: &Caller, view: &View, conflict: &Conflict, who: &mut Who) -> ConflictReport {
-    let by = view.author_of(conflict);
-    let Deed { site, uid, user, time } = who.deed(view, by);
+    let Deed { site, uid, user, time } = who.deed(view, view.author_of(conflict));
     ConflictReport {
-        id: id(view, conflict),
+        id: view.conflict_id(conflict).to_string(),
         kind: conflict.kind.as_str().to_owned(),
         path: spell(&conflict.path),
         copy_path: conflict.copy_path.as_deref().map(spell),
         wanted_path: conflict.wanted.as_deref().map(spell),
-        summary: explain(view, conflict, by, who) + &remark_on_name(view, conflict, by),
+        summary: summary(view, conflict, who),
         choices: choices(caller, view, conflict),
         site,
         uid,
         user,
         time,
     }
+}
+
+pub(crate) fn summary(view: &View, conflict: &Conflict, who: &mut Who) -> String {
+    let by = view.author_of(conflict);
+    explain(view, conflict, by, who) + &remark_on_name(view, conflict, by)
 }
 
 /// Warns of a copy that is named after another site than the one whose work it holds.

@@ -104,6 +104,7 @@ pub(super) async fn answer(
         | Request::Mirror(_)
         | Request::Bundle(_)
         | Request::Verify { .. }
+        | Request::ConflictPages(_)
         | Request::Rescue
         | Request::Backup => {
             unreachable!("these have conversations of their own")

@@ -7,6 +7,7 @@ mod answer;
 mod backup;
 mod bundle;
 mod client;
+mod conflicts;
 mod import;
 mod rescue;
 mod socket;
@@ -169,6 +170,8 @@ pub enum Request {
     AllUnread(Vec<Name>),
     /// For administrators. A [`hawser_import::Loan`] follows, and then the import or the mirror that is to use it.
     Loan,
+    /// Like [`Self::Conflicts`]. Answered with any number of [`Response::Conflicts`], then [`Response::Done`].
+    ConflictPages(Vec<Name>),
 }
 
 /// What a node answers.

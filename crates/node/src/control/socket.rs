@@ -131,6 +131,9 @@ async fn converse(mut stream: UnixStream, caller: Caller, node: Starting) -> io:
         Ok(Request::Verify { patience }) => {
             return super::verify::converse(stream, &caller, &node, patience).await;
         }
+        Ok(Request::ConflictPages(under)) => {
+            return super::conflicts::converse(stream, &caller, &node, &under).await;
+        }
         Ok(Request::Rescue) => return super::rescue::converse(stream, &caller, &node).await,
         Ok(Request::Backup) => return super::backup::converse(stream, &caller, &node).await,
         other => other,

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::task::block_in_place;
 
 use crate::access::Caller;
-use crate::conflicts::{choices, id, is_within, plan, report};
+use crate::conflicts::{Visible, choices, plan, report};
 use crate::serve::Node;
 use crate::status::spell;
 use crate::who::Who;
@@ -41,7 +41,7 @@ pub(super) struct Search {
     choices: bool,
 }
 
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub(super) struct Page {
     total: usize,
     first: Vec<Entry>,
@@ -160,12 +160,24 @@ fn words_of(view: &View, conflict: &Conflict, who: &mut Who) -> String {
 }
 
 /// An id is short, so one that two conflicts share names neither.
-fn by_id(view: &View) -> HashMap<String, Option<Conflict>> {
-    let mut all = HashMap::new();
-    for conflict in view.conflicts() {
-        all.entry(id(view, &conflict)).and_modify(|other| *other = None).or_insert(Some(conflict));
+fn by_id(conflicts: &Visible) -> HashMap<String, Option<Conflict>> {
+    let (view, mut all) = (conflicts.rows.tree(), HashMap::new());
+    for kept in conflicts.list.iter() {
+        all.entry(kept.id().to_string())
+            .and_modify(|other| *other = None)
+            .or_insert(Some(kept.conflict(&view)));
     }
     all
+}
+
+fn entry(view: &View, conflict: &Conflict, who: &mut Who) -> Entry {
+    Entry {
+        conflict: report(&Caller::ROOT, view, conflict, who),
+        original: Side::Original.describe(view, conflict, who),
+        copy: Side::Copy.describe(view, conflict, who),
+        keys: keys_of(conflict),
+        values: values_of(view, conflict),
+    }
 }
 
 impl Node {
@@ -174,39 +186,40 @@ impl Node {
         at: &[Name],
         Search { search, skip, ids, choices: with_choices, .. }: Search,
     ) -> Result<Page, String> {
-        let rows = self.fresh().await?;
+        let root = Caller::ROOT;
+        let all = self.list_conflicts(&root, at).await?;
         Ok(block_in_place(|| {
-            let (view, mut who, search) = (rows.tree(), Who::default(), folded(&search));
-            let mut found = view.conflicts();
-            found.retain(|conflict| is_within(&view, conflict, at));
-            if !search.is_empty() {
-                found.retain(|conflict| {
-                    let words = words_of(&view, conflict, &mut who);
-                    search.split_whitespace().all(|word| words.contains(word))
-                });
+            let (view, mut who, search) =
+                (all.rows.tree().for_many_lookups(), Who::default(), folded(&search));
+            let (mut page, is_plain) = (Page::default(), search.trim().is_empty());
+            let wanted = skip..skip.saturating_add(PER_PAGE);
+            for kept in all.list.iter().take(if is_plain && !ids { wanted.end } else { usize::MAX }) {
+                if !is_plain {
+                    let words = words_of(&view, &kept.conflict(&view), &mut who);
+                    if !search.split_whitespace().all(|word| words.contains(word)) {
+                        continue;
+                    }
+                }
+                if wanted.contains(&page.total) {
+                    page.first.push(entry(&view, &kept.conflict(&view), &mut who));
+                }
+                page.total += 1;
+                if ids {
+                    let conflict = kept.conflict(&view);
+                    page.ids.push(kept.id().to_string());
+                    page.paths.push(spell(&conflict.path));
+                    page.keys.push(keys_of(&conflict));
+                    page.choices.extend(with_choices.then(|| choices(&root, &view, &conflict)));
+                }
             }
-            let entry = |conflict| Entry {
-                conflict: report(&Caller::ROOT, &view, conflict, &mut who),
-                original: Side::Original.describe(&view, conflict, &mut who),
-                copy: Side::Copy.describe(&view, conflict, &mut who),
-                keys: keys_of(conflict),
-                values: values_of(&view, conflict),
-            };
-            let all = || found.iter().filter(|_| ids);
-            Page {
-                total: found.len(),
-                first: found.iter().skip(skip).take(PER_PAGE).map(entry).collect(),
-                ids: all().map(|conflict| id(&view, conflict)).collect(),
-                paths: all().map(|conflict| spell(&conflict.path)).collect(),
-                keys: all().map(keys_of).collect(),
-                choices: all().filter(|_| with_choices).map(|it| choices(&Caller::ROOT, &view, it)).collect(),
-            }
+            Page { total: if is_plain { all.list.count() as usize } else { page.total }, ..page }
         }))
     }
 
     pub(super) async fn conflicting_content(&self, id: &str, side: Side) -> Result<Content, String> {
-        let rows = self.fresh().await?;
-        let item = block_in_place(|| side.of(&rows.tree(), &by_id(&rows.tree()).remove(id)??)).ok_or(GONE)?;
+        let root = Caller::ROOT;
+        let named = self.conflicts_with_ids(&root, &[id.to_owned()]).await?;
+        let item = block_in_place(|| side.of(&named.rows.tree(), &by_id(&named).remove(id)??)).ok_or(GONE)?;
         Ok(content_of(&item).ok_or("that is not a regular file")?)
     }
 
@@ -217,14 +230,18 @@ impl Node {
         how: &Resolution,
         progress: &watch::Sender<Waiting>,
     ) -> Result<Settled, String> {
-        let (rows, mut report) = (self.fresh().await?, Settled::default());
-        let mut all = block_in_place(move || by_id(&rows.tree()));
+        let (root, mut report) = (Caller::ROOT, Settled::default());
+        let named = self.conflicts_with_ids(&root, ids).await?;
+        let mut all = block_in_place(move || by_id(&named));
         for (done, wanted) in ids.iter().enumerate() {
             progress.send_replace(Waiting::Nodes(format!("the conflicts: {done} of {} done", ids.len())));
             let conflict = all.remove(wanted).flatten();
             let planned = block_in_place(|| {
                 let rows = self.site.view();
-                let conflict = conflict.as_ref().filter(|it| id(&rows.tree(), it) == *wanted).ok_or(GONE)?;
+                let conflict = conflict
+                    .as_ref()
+                    .filter(|it| rows.tree().conflict_id(it).to_string() == *wanted)
+                    .ok_or(GONE)?;
                 plan(&Caller::ROOT, &rows.tree(), conflict, how)
             });
             match async { self.carry_out(&Caller::ROOT, planned?).await }.await {

@@ -23,7 +23,7 @@ async fn health(State(node): State<Starting>) -> (StatusCode, String) {
     let Some(node) = node.get().filter(|node| node.is_serving()) else {
         return (StatusCode::SERVICE_UNAVAILABLE, "starting\n".to_owned());
     };
-    let kinds = node.site_report(&Caller::ANYBODY).await.alarms.into_iter().map(|alarm| alarm.kind);
+    let kinds = node.report_without_counts(&Caller::ANYBODY).await.alarms.into_iter().map(|alarm| alarm.kind);
     let lines: String = kinds.filter(|kind| kind.is_unhealthy()).map(|kind| format!("{kind}\n")).collect();
     if lines.is_empty() {
         (StatusCode::OK, "ok\n".to_owned())

@@ -43,7 +43,7 @@ impl Samples {
     pub(super) async fn collect(&self, node: &Starting) {
         loop {
             if let Ok(node) = serving(node)
-                && let report = node.site_report(&Caller::ROOT).await
+                && let report = node.report_without_counts(&Caller::ROOT).await
                 && report.usable
             {
                 self.add(

@@ -63,7 +63,7 @@ pub use removals::{Removal, Witness};
 pub use seal::MAX_BACKDATING_S;
 pub use stall::{LEAST_REFILL_MS, Stopwatch};
 pub use unread::Unread;
-pub(crate) use unread::lasting_key;
+pub(crate) use unread::{LASTING, lasting_key};
 pub(crate) use unseen::Unseen;
 pub use xattrs::check_growth;
 

@@ -23,7 +23,7 @@ use crate::{At, Basis, Call, Companion, Manner, RenameMode, Tree, View, is_lock_
 /// This begins the rows of `Table::Meta` that hold the passing records, by version.
 const PASSING: &[u8] = b"unread";
 /// And this those that list the objects with open lasting ones.
-const LASTING: &[u8] = b"lasting";
+pub(crate) const LASTING: &[u8] = b"lasting";
 
 /// The record of a version that was replaced or removed unread.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,13 +63,16 @@ impl Record {
 impl View<'_> {
     /// The fleet's lasting records that are open. A version that is shown has not gone, or has come back, and is left out.
     pub fn lasting_unread(&self) -> impl Iterator<Item = Unread> {
-        self.rows.scan(Table::Meta, LASTING, LASTING).flat_map(|(key, _)| {
-            let object = Key::split_object(&key[LASTING.len()..]).0;
-            let record = self.record(object);
-            let (shown, open) = (record.faces(object), record.open_unread());
-            let gone = open.filter(|it| shown.iter().all(|face| face.seen.version != it.version));
-            Vec::from_iter(gone.map(|it| Unread { version: Seen { object, version: it.version }, by: it.by }))
-        })
+        let rows = self.rows.scan(Table::Meta, LASTING, LASTING);
+        rows.flat_map(|(key, _)| self.lasting_unread_of(Key::split_object(&key[LASTING.len()..]).0))
+    }
+
+    /// Those of one object.
+    pub(crate) fn lasting_unread_of(&self, object: ObjectId) -> Vec<Unread> {
+        let record = self.record(object);
+        let (shown, open) = (record.faces(object), record.open_unread());
+        let gone = open.filter(|it| shown.iter().all(|face| face.seen.version != it.version));
+        gone.map(|it| Unread { version: Seen { object, version: it.version }, by: it.by }).collect()
     }
 
     /// This site's passing records, less those that have ended or have become lasting.

@@ -1,13 +1,14 @@
 //! The open conflicts, for people to read.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
+use std::fmt;
 
-use hawser_model::{Absence, Level, Name, Seen, SiteId, Time};
+use hawser_model::{Absence, Level, Name, Seen, SiteId, Time, codec};
 use hawser_rules::{Stamp, Version};
 use serde::{Deserialize, Serialize};
 
-use super::View;
 use super::findings::Finding;
+use super::{Thing, View};
 use crate::shown::face::Face;
 use crate::{Ino, NoteKind};
 
@@ -34,6 +35,23 @@ pub struct Conflict {
     pub time: Time,
     /// The version that is [missing](View::is_missing), if that is the record. It ends by itself when the bytes come.
     pub missing: Option<Seen>,
+}
+
+/// Stands for a conflict for as long as neither of its versions or paths changes. A person types it as eight digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConflictId(pub u32);
+
+impl ConflictId {
+    /// `None` unless `text` is spelt as ids are printed.
+    pub fn parse(text: &str) -> Option<Self> {
+        u32::from_str_radix(text, 16).ok().map(Self).filter(|id| id.to_string() == text)
+    }
+}
+
+impl fmt::Display for ConflictId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:08x}", self.0)
+    }
 }
 
 /// What met what.
@@ -115,28 +133,36 @@ impl From<&NoteKind> for ConflictKind {
 }
 
 impl View<'_> {
-    /// All open conflicts, by path. It reads every object in one, and the names in merged directories.
+    /// All open conflicts, by path. It reads every object in one, and the names in merged directories, so
+    /// reports ask [`crate::KeptConflicts`] instead.
     pub fn conflicts(&self) -> Vec<Conflict> {
         let mut paths = HashMap::new();
-        let mut path_in = |dir: Ino, name: &Name| {
-            let above = paths.entry(dir).or_insert_with(|| self.path(dir).expect("what is shown has a path"));
-            [&above[..], std::slice::from_ref(name)].concat()
+        let describe = |finding: &Finding| {
+            let path = || self.path(finding.at.dir).expect("what is shown has a path");
+            self.describe(finding, paths.entry(finding.at.dir).or_insert_with(path))
         };
-        let describe = |Finding { at, ino, original, kind, wanted, by, missing }: Finding| Conflict {
-            missing,
-            kind,
-            ino,
-            dir: at.dir,
-            path: path_in(at.dir, original.as_ref().unwrap_or(&at.name)),
-            copy_path: original.map(|_| path_in(at.dir, &at.name)),
-            wanted: wanted.and_then(|place| Some(path_in(self.directory_of(place.parent)?.ino, &place.name))),
-            site: by.site,
-            uid: by.uid,
-            time: by.time(),
-        };
-        let mut conflicts: Vec<Conflict> = self.findings().into_iter().map(describe).collect();
+        let mut conflicts = Vec::from_iter(self.findings().iter().map(describe));
         conflicts.sort_by(|a, b| (&a.path, &a.copy_path).cmp(&(&b.path, &b.copy_path)));
         conflicts
+    }
+
+    /// Of a finding whose directory has the path `folder`.
+    pub(crate) fn describe(&self, finding: &Finding, folder: &[Name]) -> Conflict {
+        let wanted = finding.wanted.as_ref().and_then(|place| {
+            Some([self.path(self.directory_of(place.parent)?.ino)?, vec![place.name.clone()]].concat())
+        });
+        Conflict { wanted, ..finding.in_folder(folder) }
+    }
+
+    /// The same at every site that shows the same versions at the same paths.
+    pub fn conflict_id(&self, conflict: &Conflict) -> ConflictId {
+        let version = |thing: Thing| (thing.leader().seen, thing.leader().body.clone());
+        let holder = conflict.path.last().and_then(|name| self.looked_up(conflict.dir, name).ok());
+        let versions = [self.thing(conflict.ino).ok(), holder].map(|thing| thing.map(version));
+        // Another version can come to either path, and is then what the user has looked at.
+        let what = (conflict.kind, conflict.site, versions, &conflict.path, &conflict.copy_path);
+        let [a, b, c, d, ..] = *blake3::hash(&codec::encode(&what)).as_bytes();
+        ConflictId(u32::from_be_bytes([a, b, c, d]))
     }
 
     /// Who wrote what a side of a conflict holds. Whoever saved it may only have kept it.
@@ -171,14 +197,6 @@ impl View<'_> {
         let writer = conflict.copy_path.as_ref().and_then(|_| self.writer_of(conflict.ino));
         let was_kept = || writer != self.saver_of(conflict.ino);
         writer.filter(|_| conflict.kind == ConflictKind::EditEdit || was_kept()).unwrap_or(named)
-    }
-
-    /// How many open conflicts are in each directory that has any. This stays true for as long as
-    /// [`crate::Totals::conflict_changes`] stays the same.
-    pub fn count_conflicts(&self) -> BTreeMap<Ino, u64> {
-        let mut counts = BTreeMap::new();
-        self.findings().iter().for_each(|finding| *counts.entry(finding.at.dir).or_default() += 1);
-        counts
     }
 
     /// Whether something is a conflict copy, has one, or has a conflict record.

@@ -1,18 +1,19 @@
 //! The search for open conflicts: clashes of names, which are derived, and the notes on objects.
 
+use std::cmp::Ordering;
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
 use hawser_model::{Absence, Content, Name, ObjectId, Place, Seen, SiteId};
 use hawser_rules::{Ascent, Note, NoteKind, Stamp};
 
-use super::{ConflictKind, Directory, Standing, Thing, View};
+use super::{Conflict, ConflictKind, Directory, Standing, Thing, View};
 use crate::shown::face::Face;
 use crate::storage::{Key, Table};
 use crate::{At, Ino, Want};
 
 /// A conflict, without the paths that would take most of the time to find.
-pub(super) struct Finding {
+pub(crate) struct Finding {
     /// Where the thing concerned is shown.
     pub at: At,
     pub ino: Ino,
@@ -20,65 +21,111 @@ pub(super) struct Finding {
     pub original: Option<Name>,
     pub kind: ConflictKind,
     /// Where a skipped move wanted to put it.
-    pub wanted: Option<Place>,
+    pub wanted: Option<Box<Place>>,
     pub by: Stamp,
     /// The version that is missing, if that is the record.
-    pub missing: Option<Seen>,
+    pub missing: Option<Box<Seen>>,
 }
 
-struct Search<'v> {
+impl Finding {
+    /// The last name of [`Conflict::path`].
+    pub fn contested_name(&self) -> &Name {
+        self.original.as_ref().unwrap_or(&self.at.name)
+    }
+
+    /// Merged members have the same history, and are one conflict.
+    pub fn is_same_conflict(&self, other: &Self) -> bool {
+        self.identity() == other.identity()
+    }
+
+    /// Without the path that it wanted, which is elsewhere.
+    pub fn in_folder(&self, folder: &[Name]) -> Conflict {
+        let path_of = |name| [folder, std::slice::from_ref(name)].concat();
+        Conflict {
+            missing: self.missing.as_deref().copied(),
+            kind: self.kind,
+            ino: self.ino,
+            dir: self.at.dir,
+            path: path_of(self.contested_name()),
+            copy_path: self.original.as_ref().map(|_| path_of(&self.at.name)),
+            wanted: None,
+            site: self.by.site,
+            uid: self.by.uid,
+            time: self.by.time(),
+        }
+    }
+
+    fn identity(&self) -> (Ino, &Name, Option<&Name>, ConflictKind, SiteId) {
+        let copy = self.original.as_ref().map(|_| &self.at.name);
+        (self.at.dir, self.contested_name(), copy, self.kind, self.by.site)
+    }
+}
+
+/// As they are listed within a directory. Of those that are the same conflict, the first stands for all.
+impl Ord for Finding {
+    fn cmp(&self, other: &Self) -> Ordering {
+        fn rank(it: &Finding) -> impl Ord {
+            let wanted = it.wanted.as_ref().map(|place| (place.parent, &place.name));
+            (it.identity(), it.missing.is_none(), it.by.seconds, it.by.uid, wanted, &it.missing, it.ino)
+        }
+        rank(self).cmp(&rank(other))
+    }
+}
+
+impl PartialOrd for Finding {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Finding {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Finding {}
+
+pub(crate) struct Search<'v> {
     view: &'v View<'v>,
     /// Conflicts come in crowds, and finding a directory can take a walk from the root.
     directories: HashMap<ObjectId, Directory>,
     /// What wants each place that has had a record. Every member of a merged directory may have one.
     things: HashMap<(Ino, Vec<u8>), Rc<Vec<Thing>>>,
+    /// The places that have been searched for a clash.
+    visited: HashSet<(Ino, Vec<u8>)>,
+    /// The members of the merged directories that were found there. Their names may clash too, and no index has those.
+    merged: Vec<Vec<ObjectId>>,
     found: Vec<Finding>,
 }
 
 impl View<'_> {
     pub(super) fn findings(&self) -> Vec<Finding> {
-        let mut search =
-            Search { view: self, directories: HashMap::new(), things: HashMap::new(), found: Vec::new() };
-        search.clashes();
-        for (id, _) in self.scan_after(Table::Noted, None) {
-            self.record(id)
-                .faces(id)
-                .into_iter()
-                .filter(Face::may_have_record)
-                .for_each(|face| search.notes(face));
+        let mut search = Search::new(self);
+        for (key, _) in self.rows.scan(Table::Contested, &[], &[]) {
+            let (parent, name) = Key::split_object(&key);
+            search.clash(parent, name);
         }
+        while let Some(members) = search.merged.pop() {
+            for prefix in members[1..].iter().map(|member| Key::of(*member)) {
+                for (key, _) in self.rows.scan(Table::Names, prefix.as_ref(), prefix.as_ref()) {
+                    let name = Key::split_object(&key).1;
+                    if self.tenants(&members, name).len() > 1 {
+                        search.clash(members[0], name);
+                    }
+                }
+            }
+        }
+        self.scan_after(Table::Noted, None).for_each(|(id, _)| search.noted(id));
         search.found.extend(self.missing_records());
-        // Merged members have the same history, and are one conflict.
-        let identity =
-            |it: &Finding| (it.at.dir, it.at.name.clone(), it.original.clone(), it.kind, it.by.site);
-        search.found.sort_by_cached_key(|finding| {
-            let wanted = finding.wanted.clone().map(|place| (place.parent, place.name));
-            (identity(finding), finding.missing.is_none(), finding.by.seconds, finding.by.uid, wanted)
-        });
-        search.found.dedup_by_key(|finding| identity(finding));
-        search.found
+        search.finish().0
     }
 
     /// The open records of missing versions. Each is kept with a directory, since the file may show nothing.
     fn missing_records(&self) -> Vec<Finding> {
-        let mut found = Vec::new();
-        for (object, _) in self.scan_after(Table::Doubted, None) {
-            for branch in self.record(object).missing().filter(|it| it.absence == Some(Absence::Everywhere)) {
-                let Some(at) = self.nearest_shown(branch.place.clone()) else { continue };
-                let (kind, missing) =
-                    (ConflictKind::LostSave, Some(Seen { object, version: branch.head.id }));
-                found.push(Finding {
-                    ino: at.dir,
-                    at,
-                    original: None,
-                    kind,
-                    wanted: None,
-                    by: branch.head.by,
-                    missing,
-                });
-            }
-        }
-        found
+        let mut search = Search::new(self);
+        self.scan_after(Table::Doubted, None).for_each(|(object, _)| search.missing(object));
+        search.found
     }
 
     /// Where each of those records is, and which site saved its version. One whose bytes have come here is about to be closed, and is left out.
@@ -86,14 +133,14 @@ impl View<'_> {
         let lacked = self
             .missing_records()
             .into_iter()
-            .filter(|it| it.missing.is_some_and(|seen| !self.holds_bytes_of(seen)));
+            .filter(|it| it.missing.as_deref().is_some_and(|seen| !self.holds_bytes_of(*seen)));
         lacked.map(|record| (record.at, record.by.site)).collect()
     }
 
     /// The missing versions that `site` saved, and whose record is `at` a name.
     pub(crate) fn missing_at(&self, at: &At, site: SiteId) -> Vec<Seen> {
         let records = self.missing_records().into_iter();
-        records.filter(|it| it.at == *at && it.by.site == site).filter_map(|it| it.missing).collect()
+        records.filter(|it| it.at == *at && it.by.site == site).filter_map(|it| Some(*it.missing?)).collect()
     }
 
     /// This site's own saves whose bytes it has lost before the primary had them, with the paths of their records.
@@ -129,43 +176,61 @@ impl View<'_> {
     }
 }
 
-impl Search<'_> {
+impl<'v> Search<'v> {
+    pub fn new(view: &'v View<'v>) -> Self {
+        let (directories, things, visited, merged, found) = Default::default();
+        Self { view, directories, things, visited, merged, found }
+    }
+
+    /// Each conflict once and in order, and the merged directories whose names have yet to be searched.
+    pub fn finish(mut self) -> (Vec<Finding>, Vec<Vec<ObjectId>>) {
+        self.found.sort();
+        self.found.dedup_by(|later, first| later.is_same_conflict(first));
+        (self.found, self.merged)
+    }
+
     fn directory(&mut self, id: ObjectId) -> Directory {
         let find = || self.view.directory_of(id).expect("a directory with names in it is shown");
         self.directories.entry(id).or_insert_with(find).clone()
     }
 
-    fn clashes(&mut self) {
-        let view = self.view;
-        let split = |(key, _): (Vec<u8>, Vec<u8>)| {
-            let (parent, name) = Key::split_object(&key);
-            (parent, name.to_vec())
-        };
-        let mut places: Vec<_> = view.rows.scan(Table::Contested, &[], &[]).map(split).collect();
-        let mut visited = HashSet::new();
-        while let Some((parent, key)) = places.pop() {
-            let dir = self.directory(parent);
-            if !visited.insert((dir.ino, key.clone())) {
-                continue;
-            }
-            let things = view.things(&dir, &key);
-            for copy in things[1..].iter().filter(|it| !it.is_kept_away) {
-                self.copy(&dir, copy, &things[0].name, copy.leader().label());
-            }
-            for (thing, face) in
-                things.iter().filter_map(|thing| Some((thing, thing.face_with_other_value()?)))
-            {
-                self.found.push(finding(&dir, thing, ConflictKind::AttributeAttribute, face.author));
-            }
-            // Names from different members of a merged directory are in different rows, so no index has them.
-            for merged in things.iter().filter(|thing| thing.is_directory()).map(Thing::as_directory) {
-                for member in &merged.members[1..] {
-                    let prefix = Key::of(*member);
-                    let names = view.rows.scan(Table::Names, prefix.as_ref(), prefix.as_ref()).map(split);
-                    places.extend(names.filter(|(_, name)| view.tenants(&merged.members, name).len() > 1));
-                    self.directories.insert(*member, merged.clone());
-                }
-            }
+    /// At a place that several things want, given the key of its name.
+    pub fn clash(&mut self, parent: ObjectId, key: &[u8]) {
+        let dir = self.directory(parent);
+        if !self.visited.insert((dir.ino, key.to_vec())) {
+            return;
+        }
+        let things = self.view.things(&dir, key);
+        for copy in things[1..].iter().filter(|it| !it.is_kept_away) {
+            self.copy(&dir, copy, &things[0].name, copy.leader().label());
+        }
+        for (thing, face) in things.iter().filter_map(|thing| Some((thing, thing.face_with_other_value()?))) {
+            self.found.push(finding(&dir, thing, ConflictKind::AttributeAttribute, face.author));
+        }
+        let directories = things.iter().filter(|thing| thing.is_directory()).map(Thing::as_directory);
+        self.merged.extend(directories.filter(Directory::is_merged).map(|merged| merged.members));
+    }
+
+    /// On an object that may have a record.
+    pub fn noted(&mut self, id: ObjectId) {
+        let faces = self.view.record(id).faces(id);
+        faces.into_iter().filter(Face::may_have_record).for_each(|face| self.notes(face));
+    }
+
+    /// Among the versions of an object.
+    pub fn missing(&mut self, object: ObjectId) {
+        let record = self.view.record(object);
+        for branch in record.missing().filter(|it| it.absence == Some(Absence::Everywhere)) {
+            let Some(at) = self.view.nearest_shown(branch.place.clone()) else { continue };
+            self.found.push(Finding {
+                ino: at.dir,
+                at,
+                original: None,
+                kind: ConflictKind::LostSave,
+                wanted: None,
+                by: branch.head.by,
+                missing: Some(Box::new(Seen { object, version: branch.head.id })),
+            });
         }
     }
 
@@ -213,7 +278,7 @@ impl Search<'_> {
             let wanted = match note.kind {
                 NoteKind::MoveMetMove(place)
                 | NoteKind::MoveMetCycle(place)
-                | NoteKind::ChangeMetReplace(place) => Some(place),
+                | NoteKind::ChangeMetReplace(place) => Some(Box::new(place)),
                 NoteKind::LostFile(_) => continue,
                 _ => None,
             };

@@ -2,7 +2,7 @@
 
 mod conflicts;
 mod copies;
-mod findings;
+pub(crate) mod findings;
 pub(crate) mod logs;
 mod names;
 mod past;
@@ -17,7 +17,7 @@ use hawser_model::{Attrs, Body, Genesis, Kind, Member, Name, ObjectId, Origin, P
 use hawser_rules::{Object, OldVersion};
 use serde::{Deserialize, Serialize};
 
-pub use conflicts::{Conflict, ConflictKind};
+pub use conflicts::{Conflict, ConflictId, ConflictKind};
 pub(crate) use logs::Standing;
 pub(crate) use names::{Directory, Thing};
 pub use past::{Holding, Past};
@@ -104,6 +104,12 @@ impl<'a> View<'a> {
         Self { rows, header, genesis: OnceCell::new(), merged: RefCell::default() }
     }
 
+    /// The same, remembering every directory that it finds. That pays for a report on many things in few directories.
+    pub fn for_many_lookups(mut self) -> Self {
+        self.merged.get_mut().remembers_all = true;
+        self
+    }
+
     /// What `look` finds for each of `items`, in order. Many are shared out among threads.
     pub fn map<T: Sync, U: Send + Sync>(&self, items: &[T], look: impl Fn(&View, &T) -> U + Sync) -> Vec<U> {
         let (rows, header, size) = (self.rows, self.header, part_size(items.len()));
@@ -120,10 +126,12 @@ impl<'a> View<'a> {
 
     /// What a name in a directory stands for.
     pub fn lookup(&self, dir: Ino, name: &Name) -> Result<Item, CallError> {
+        Ok(self.item(&self.looked_up(dir, name)?))
+    }
+
+    fn looked_up(&self, dir: Ino, name: &Name) -> Result<Thing, CallError> {
         let thing = self.thing_named(&self.directory(dir)?, name);
-        let thing =
-            thing.filter(|it| !self.header.names.confuse(&it.name, name)).ok_or(CallError::NotFound)?;
-        Ok(self.item(&thing))
+        thing.filter(|it| !self.header.names.confuse(&it.name, name)).ok_or(CallError::NotFound)
     }
 
     /// What an inode number stands for, as long as it is shown.

@@ -30,6 +30,8 @@ pub(super) struct Merged {
     directories: HashMap<ObjectId, Arc<Directory>>,
     /// For each list of many members.
     listings: HashMap<Vec<ObjectId>, Listing>,
+    /// It also notes the directories that have not merged.
+    pub remembers_all: bool,
 }
 
 #[derive(Clone, Default)]
@@ -311,6 +313,9 @@ impl View<'_> {
             let ino = self.decoded(id).shown().last().filter(|face| face.is_directory())?.ino;
             return Some(Directory { ino, members: vec![id] });
         }
+        if let Some(known) = self.merged.borrow().directories.get(&id) {
+            return Some(Directory::clone(known));
+        }
         let face_of = |id: ObjectId| self.decoded(id).shown().last().filter(|it| it.is_directory()).cloned();
         let mut top = face_of(id)?;
         // Whether two directories merge depends on whether their parents did, so start from the root.
@@ -340,7 +345,7 @@ impl View<'_> {
             return Directory::clone(known);
         }
         let dir = self.thing_in(parent, face).as_directory();
-        if dir.is_merged() {
+        if dir.is_merged() || self.merged.borrow().remembers_all {
             let known = Arc::new(dir.clone());
             self.merged.borrow_mut().directories.extend(dir.members.iter().map(|id| (*id, known.clone())));
         }

@@ -5,6 +5,7 @@ pub mod events;
 pub mod finality;
 pub mod gone;
 pub mod holds;
+pub mod kept;
 pub mod late;
 pub mod locks;
 pub mod logs;

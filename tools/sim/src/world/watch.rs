@@ -10,6 +10,7 @@ use super::oracle::held_back;
 use super::site::Site;
 use super::users::node_of;
 use crate::check::called::Called;
+use crate::check::kept::Kept;
 use crate::check::logs::version_made;
 use crate::check::waits::locks_in_units;
 use crate::check::{Checked, Promise, ensure, events, locks, posix};
@@ -74,8 +75,7 @@ impl World {
             && (Log::new(self.rows(index)).is_committing() || matches!(command, Command::OpenEpoch { .. }));
         let shut_out = judges.then(|| (Log::new(self.rows(index)).csn(), self.shut_out_by(index)));
         let regime = started.then(|| self.view(index).regime());
-        let counted = |view: View| (view.totals().conflict_changes, view.count_conflicts());
-        let conflicts = started.then(|| counted(self.view(index)));
+        let kept = started.then(|| Kept::before(self.rows(index), &changes));
         let credited = |view: View| {
             let author =
                 |it: &_| (view.level() >= hawser_model::Level::NAMED_WRITERS).then(|| view.author_of(it));
@@ -121,16 +121,9 @@ impl World {
         {
             self.archive.adopt(&mut self.sites[index].disk.held, chain)?;
         }
+        kept.map_or(Ok(()), |kept| kept.is_true_of(self.rows(index)))?;
         if idle && events.is_empty() {
             return Ok(reply);
-        }
-        if let Some((changes, counts)) = conflicts {
-            let now = counted(self.view(index));
-            ensure!(
-                now.0 > changes || now.1 == counts,
-                Promise::Records,
-                "the conflicts changed unannounced"
-            );
         }
         if let Some((were, are)) = listed.map(|were| (were, credited(self.view(index)))) {
             ensure!(were == are, Promise::Records, "forgetting has changed {were:?} to {are:?}");

@@ -24,6 +24,7 @@ mod refusals;
 mod rejoining;
 mod renames;
 mod renumbering;
+mod reports;
 mod resolving;
 mod revisions;
 mod saves;

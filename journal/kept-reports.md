@@ -1,0 +1,34 @@
+# A report costs what it prints
+
+## The problem
+
+Every report searched all conflicts, or all lasting records of unread work, for each reader. [A tester's large returns](large-returns-at-a7fbd9a3.md) found five ways in which that shows:
+`hawser conflicts` listed none of 200,000, one `resolve` took 6.6 s among 100,000, `status` took 0.7 s, `status.txt` 47 s, and 32 listings of `.hawser/unread` took 2 GB.
+
+A conflict is stored nowhere. It is derived from the names in a directory, and in a merged directory from several members' names, which no index has. Its name, its kind and its id depend on
+further rows: other names, databases' logs, the folders above it. So a count cannot simply be a term of `Totals`.
+
+## Options
+
+Only the last was built. The others were set aside by reasoning.
+
+| Option | Why not, or why |
+|---|---|
+| Count in the commands, in stored rows | One rename can merge two folders and so open 100,000 conflicts, and no command may do that much. It also costs replay, and needs a level |
+| Keep the last search until `conflict_changes` grows | That was the count's way. Each `resolve` and each slice of a catch-up outdates all of it |
+| Search again only the directories that have changed | One folder can have all the conflicts |
+| Mark places by hand from the changed rows | Each rule for names would need its mirror here, and one that is forgotten gives a wrong answer |
+| **Keep pages in memory, each with the rows that it has read** | Chosen. A page is exact whatever its code reads, and nothing is stored |
+
+## How it works
+
+`tree/src/kept/pages.rs` divides the rows that list candidates into pages of 48 to 96 keys. It derives a page through rows that note every lookup and scan, as 32-bit hashes.
+The site hands over the keys of each batch (`site/src/row_feed.rs`), and a page is stale if it has read one, or has one in its range. A reader derives the stale pages, on up to eight threads, and the next reader finds that done.
+A node that is not catching up does it ahead, on half of one thread at most.
+
+- **Conflicts** are kept by folder, in order, with their ids, their authors and the rights of the folders above. A list shares those folders, so it is of one moment and takes no memory of its own.
+- **`hawser conflicts`** gets 200 at a time. It reads as fast as the node sends, so that a pager does not keep an old view of the store alive.
+- **What a user has been shown**, for `resolve PATH`, took four strings and a path for each conflict and user. It is now 40 bytes, and the users who listed longest ago are forgotten beyond three million.
+- **`/health`**, the console's charts and other sites' summaries print no count, and ask for none.
+
+The simulator checks after every command that what was kept before it, and told of its changes, equals a search of the tree. That replaces its check of `conflict_changes`, which no report reads any more.
