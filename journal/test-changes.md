@@ -969,3 +969,8 @@ The reader found these faults in the runner, and mended them:
 | Test | Change | Verdict |
 |---|---|---|
 | The checker's survey, for `Convergence` | It demanded that everything be committed after one `hawser wait` at each site. A wait answers for what was there when it began, and a site [makes some conflict copies during it](bugs/wait-ends-before-strayed-edits-copy.md). If the survey finds a conflict copy tentative, it now runs one wait and reads that copy's state again. It never does so twice, and every other name is judged as it was first read. A copy that is stuck fails as before. The judge, the load, the seed and the limits are unchanged. **What it gives up:** it cannot tell how old a copy is, so an older one gets that wait too | None yet |
+## Kept reports
+
+| Test | Change | Verdict |
+|---|---|---|
+| The simulator's "the conflicts changed unannounced" | It checked that the counts by directory change only when `conflict_changes` grows, which the kept count relied on. It now checks that the kept conflicts, with their ids and authors, equal a search after every command | Awaited |
