@@ -86,6 +86,7 @@ pub(crate) struct Published {
     /// How much it has brought in this run. It falls behind the clock whenever the site stalls.
     pub time_passed: Mutex<Duration>,
     pub retired: crate::bytes::Retired,
+    pub lately: crate::bytes::Lately,
     pub marks: crate::census::Marks,
 }
 
@@ -102,6 +103,7 @@ impl Published {
             time_passed_at: Instant::now().into(),
             time_passed: Mutex::default(),
             retired: Default::default(),
+            lately: Default::default(),
             marks: crate::census::Marks::new(data),
         }
     }

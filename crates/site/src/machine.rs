@@ -16,6 +16,7 @@ use hawser_store::Store;
 use hawser_tree::Call;
 use hawser_tree::storage::{Changed, Changes};
 
+use crate::bytes::Records;
 use crate::changes::Published;
 use crate::leader::Leader;
 use crate::order::{Effects, Stamped};
@@ -51,7 +52,7 @@ impl Machine {
         Self { store, content, published, neighbours, changes, effects, pins, replaced: true, position }
     }
 
-    fn publish(&mut self) {
+    fn publish(&mut self, records: Records) {
         let position = self.position;
         let (Effects { events, locks_changed, called }, replaced) =
             (take(&mut self.effects), take(&mut self.replaced));
@@ -66,7 +67,10 @@ impl Machine {
         if let Some(change) = &change {
             self.published.retired.count(change, [&self.published.view(), &view], &self.content);
         }
-        self.published.publish(view, change);
+        self.published.publish(view, change.clone());
+        if let Some(Change::Applied(applied)) = change {
+            self.published.lately.note(applied, records);
+        }
         self.pins.clear();
         if called {
             *self.published.called_at.lock() = Some(Instant::now());
@@ -104,7 +108,7 @@ impl StateMachine for Machine {
         // The commit that failed has been made after all, and the log will not repeat it.
         if notes != before {
             self.replaced = true;
-            self.publish();
+            self.publish(Records::default());
         }
         Ok(notes)
     }
@@ -155,9 +159,10 @@ impl StateMachine for Machine {
     fn commit(&mut self, position: Index, notes: &[(u64, Option<Bytes>)]) -> io::Result<()> {
         self.position = position;
         self.published.marks.note(position, &self.changes);
+        let records = Records::of(&self.changes, &self.effects.events);
         self.store.commit(take(&mut self.changes), notes)?;
         self.published.digests.note(position, self.store.snapshot());
-        self.publish();
+        self.publish(records);
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use hawser_content::{self as content, BlobId, Purpose, Space, Store};
 use hawser_model::{Content, NodeId, ObjectId, codec};
 use hawser_net::Service;
-use hawser_tree::{Event, Need, Past};
+use hawser_tree::{Need, Past};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::guarantee::Protection;
 use super::history::{room_for_history, room_for_protected_history, room_until_tight};
 use super::last_copies::Expected;
+use super::lately::Changed;
 use super::pull::{Goal, Trouble};
 use super::serve::Give;
 use super::{BytesError, RETRY, blocking};
@@ -29,7 +30,7 @@ use crate::{Change, Changes, NodeStatus, Role, Site, View, address_of, or_wait};
 /// Changes are collected for this long. Most bytes have arrived unasked by then.
 const SETTLE: Duration = Duration::from_secs(1);
 
-/// With more changes or missed reads than this waiting, they are left to a sweep.
+/// With more missed reads than this waiting, they are left to a sweep.
 pub(super) const MAX_SUSPECTS: usize = 1 << 18;
 
 pub(super) const OBJECTS_PER_PAGE: usize = 512;
@@ -199,32 +200,26 @@ impl Site {
     }
 
     async fn follow(&self, mut changes: Changes, sweep_needed: &Notify) {
-        let (mut earlier, mut rebuilds) = (HashSet::new(), 0);
+        let (mut earlier, mut rebuilds) = (Changed::default(), 0);
         loop {
-            if replace(&mut rebuilds, self.content().index_rebuilds()) != rebuilds {
+            if replace(&mut rebuilds, self.content().index_rebuilds()) != rebuilds || !earlier.is_complete() {
                 sweep_needed.notify_one();
             }
-            let (mut events, until) = (HashSet::new(), Instant::now() + SETTLE);
-            let (site, settled) = (self.clone(), take(&mut earlier));
-            // Listening goes on during a fill, or a long one would lose its place in the changes.
+            let (site, until) = (self.clone(), Instant::now() + SETTLE);
             let listen = async {
                 while let Ok(change) = timeout_at(until, changes.next()).await {
-                    match change {
-                        Change::Applied(applied) if events.len() < MAX_SUSPECTS => {
-                            let from_elsewhere =
-                                applied.events.iter().filter(|(by, _)| *by != Some(self.node()));
-                            events.extend(from_elsewhere.map(|(_, event)| event.clone()));
-                        }
-                        _ => sweep_needed.notify_one(),
+                    if matches!(change, Change::Missed) {
+                        sweep_needed.notify_one();
                     }
                 }
+                self.0.published.lately.take()
             };
             let fill = async {
-                // Looking costs two reads for each change, and a node that is alone has nobody to ask.
+                // A node that is alone has nobody to ask.
                 if self.nodes().iter().all(|node| node.member.id == self.node()) {
                     return;
                 }
-                let lacking = self.with_store(move |store| site.lacking_after(store, settled)).await;
+                let lacking = self.with_store(move |store| site.lacking_after(store, &earlier)).await;
                 let Ok(mut lacking) = lacking else { return sweep_needed.notify_one() };
                 // What is on its way is looked at again by itself: a sweep of a large tree takes minutes.
                 lacking.retain(|&content| !(self.is_pulling(content) && self.suspect(content)));
@@ -233,21 +228,14 @@ impl Site {
                 }
                 self.mend().await;
             };
-            tokio::join!(listen, fill);
-            earlier = events;
+            (earlier, ()) = tokio::join!(listen, fill);
         }
     }
 
-    fn lacking_after(&self, store: &Store, events: HashSet<Event>) -> content::Result<Vec<Content>> {
-        let view = self.view();
-        let tree = view.tree();
-        let items = events.into_iter().filter_map(|event| match event {
-            Event::Inode(ino) => tree.stat(ino).ok(),
-            Event::Name(at) => tree.lookup(at.dir, &at.name).ok(),
-            _ => None,
-        });
+    fn lacking_after(&self, store: &Store, changed: &Changed) -> content::Result<Vec<Content>> {
+        let shown = changed.lacking(self.node(), &self.view().tree(), store)?;
         let missed = take(&mut *self.0.keeper.missed.lock());
-        lacking(store, items.filter_map(|item| item.body.bytes_apart()).chain(missed))
+        lacking(store, shown.into_iter().chain(missed))
     }
 
     async fn sweep_when_needed(&self, needed: &Notify) {

@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 pub use key::Key;
 pub use memory::MemoryRows;
 pub use parts::{Forked, load_object_row};
-pub(crate) use parts::{decode_object_row, length_with_parts, object_row_bytes};
+pub(crate) use parts::{decode_object_row, decode_unsplit_row, length_with_parts, object_row_bytes};
 pub use remembered::Remembered;
 pub use txn::{Changed, Changes, Txn};
 

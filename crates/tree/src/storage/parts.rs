@@ -53,6 +53,11 @@ pub(crate) fn decode_object_row<T: DeserializeOwned>(
         .unwrap_or_else(|error| panic!("a row of {table:?} cannot be read: {error}"))
 }
 
+/// Like [`decode_object_row`], for a row that may have been replaced since. `None` if it has parts, which may have gone with it.
+pub(crate) fn decode_unsplit_row<T: DeserializeOwned>(table: Table, row: &[u8]) -> Option<T> {
+    take_list(table, row).0.is_none().then(|| decode_row::<(List, T)>(table, row).1)
+}
+
 fn read_part(rows: &dyn Rows, key: Key, length: usize) -> Option<Arc<[u8]>> {
     if length < SHARED_FROM_BYTES {
         return rows.get_shared(Table::Parts, key.as_ref());

@@ -10,7 +10,7 @@ use crate::local::Draft;
 use crate::local::sketch::Hold;
 use crate::shown::face::{DRAFT, Face};
 use crate::shown::record::Record;
-use crate::storage::{Key, Table, decode_object_row};
+use crate::storage::{Key, Table, decode_object_row, decode_unsplit_row};
 use crate::{DraftId, Ino, Writing};
 
 /// A version whose bytes this site should fetch.
@@ -257,6 +257,17 @@ impl View<'_> {
     /// The bytes of a version, if the log has it and it has any.
     pub fn content_of(&self, seen: Seen) -> Option<Content> {
         self.find(&self.object(seen.object)?, seen)?.version.body.bytes_apart()
+    }
+
+    /// The contents of the files that an object shows. Given a `row` that it has lately had, it may answer for that, and read nothing.
+    pub fn contents_shown(
+        &self,
+        id: ObjectId,
+        row: Option<&[u8]>,
+    ) -> impl Iterator<Item = (Ino, Content)> + use<> {
+        let record =
+            row.and_then(|row| decode_unsplit_row(Table::Objects, row)).unwrap_or_else(|| self.record(id));
+        record.faces(id).into_iter().filter_map(|face| Some((face.ino, face.body.bytes_apart()?)))
     }
 
     /// The content that this site needs for one object.

@@ -8,7 +8,7 @@ use hawser_sim::Metered;
 use hawser_sim::history::PRIMARY;
 use hawser_sim::hostile::{BYSTANDER, LIAR, Replica, VICTIM};
 use hawser_sim::shown::content;
-use hawser_tree::storage::{MemoryRows, Rows, Scan, Table};
+use hawser_tree::storage::{Key, MemoryRows, Rows, Scan, Table};
 use hawser_tree::{At, Call, Ino, RenameMode, View};
 
 fn at(dir: Ino, name: &str) -> At {
@@ -304,4 +304,18 @@ fn a_file_stays_for_a_backup_that_came_earlier_among_a_thousand_incoming_files()
     site.trade(&mut mover);
     assert_eq!(find(&site, "moved on").map(|it| it.body), Ok(Body::File(content("hull"))));
     assert!(find(&site, "hull.bak").is_err());
+}
+
+#[test]
+fn what_a_command_has_come_to_show_is_known_from_its_own_rows() {
+    let site = Replica::new(VICTIM);
+    let (body, attrs) = (Body::File(content("new")), Attrs::default());
+    let call = Call::Create { at: at(Ino::ROOT, "new"), body, attrs, held_by: None, basis: None };
+    let changes = execute(&site.rows, Time(0), &Command::Call { uid: 0, call }).changes;
+    let rows = Metered::new(&site.rows);
+    let (view, reads) = (View::new(&rows), rows.reads());
+    let records = changes.rows().filter(|(table, ..)| *table == Table::Objects);
+    let shown = records.flat_map(|(_, key, row)| view.contents_shown(Key::split_object(key).0, row));
+    assert_eq!(Vec::from_iter(shown.map(|(_, content)| content)), [content("new")]);
+    assert_eq!(rows.reads(), reads);
 }
