@@ -16,6 +16,7 @@ use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, PersistM
 use hawser_lsm::Undertaker;
 use hawser_reserve::{Ballast, Runway};
 
+use crate::filter::Filter;
 use crate::hot::Hot;
 use crate::{OpenError, marker};
 
@@ -43,6 +44,7 @@ pub(crate) struct Generation {
     pub rows: Keyspace,
     pub database: Database,
     pub hot: Hot,
+    pub filter: Filter,
     /// Declared last, so that the database has closed when it is dropped.
     home: Home,
 }
@@ -113,7 +115,8 @@ impl Generation {
                 .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
         })?;
         let home = Home { dir: dir.to_owned(), path, retired: AtomicBool::new(false) };
-        Ok(Self { number, _undertaker: Undertaker::start(&rows)?, rows, database, hot: Hot::new(), home })
+        let (hot, filter) = (Hot::new(), Filter::load(&rows)?);
+        Ok(Self { number, _undertaker: Undertaker::start(&rows)?, rows, database, hot, filter, home })
     }
 
     /// Sets room aside for a write of `bytes`, unless the database has stopped, and so will write nothing.
@@ -139,6 +142,7 @@ impl Generation {
     pub fn write(&self, rows: &[(Vec<u8>, Option<Vec<u8>>)]) -> fjall::Result<()> {
         let mut batch = self.database.batch();
         for (key, value) in rows {
+            self.filter.add(key);
             match value {
                 Some(value) => batch.insert(&self.rows, &key[..], &value[..]),
                 None => batch.remove(&self.rows, &key[..]),

@@ -8,6 +8,7 @@
 //! [`Store::open`] reports it, so that the rows are fetched again from a neighbour.
 
 mod check;
+mod filter;
 mod generation;
 mod hot;
 mod marker;

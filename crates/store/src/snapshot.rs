@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fjall::{Readable, Slice};
 use hawser_model::codec;
-use hawser_tree::storage::{Rows, Scan, Table};
+use hawser_tree::storage::{Key, Rows, Scan, Table};
 
 use crate::generation::Generation;
 use crate::hot::Commit;
@@ -138,15 +138,19 @@ impl Taken {
 impl Rows for Snapshot {
     fn get(&self, table: Table, key: &[u8]) -> Option<Vec<u8>> {
         let Taken { disk, commit, unwritten, resident, generation } = self.0.as_deref()?;
-        let key = full_key(table as u8, key);
+        let key = Key::new().bytes(&[table as u8]).bytes(key);
+        let key = key.as_ref();
         if Resident::TABLES.contains(&table) {
-            return resident.0.get(&key[..]).map(|value| value.to_vec());
+            return resident.0.get(key).map(|value| value.to_vec());
         }
-        if let Ok(at) = unwritten.binary_search_by(|(changed, _)| changed.cmp(&key)) {
+        if let Ok(at) = unwritten.binary_search_by(|(changed, _)| changed[..].cmp(key)) {
             return unwritten[at].1.clone();
         }
-        generation.hot.get(&key, *commit, || {
-            let value = disk.get(&generation.rows, &key).unwrap_or_else(|error| generation.stop(error));
+        if generation.filter.rules_out(key) {
+            return None;
+        }
+        generation.hot.get(key, *commit, || {
+            let value = disk.get(&generation.rows, key).unwrap_or_else(|error| generation.stop(error));
             value.map(|value| value.to_vec())
         })
     }
