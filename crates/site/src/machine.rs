@@ -16,6 +16,7 @@ use hawser_store::Store;
 use hawser_tree::Call;
 use hawser_tree::storage::{Changed, Changes};
 
+use crate::bytes::Records;
 use crate::changes::Published;
 use crate::leader::Leader;
 use crate::order::{Effects, Stamped};
@@ -64,7 +65,7 @@ impl Machine {
         }
     }
 
-    fn publish(&mut self) {
+    fn publish(&mut self, records: Records) {
         let position = self.position;
         let (Effects { events, locks_changed, called }, replaced) =
             (take(&mut self.effects), take(&mut self.replaced));
@@ -82,7 +83,10 @@ impl Machine {
         let changed = Some(take(&mut self.stored)).filter(|_| !replaced);
         let previous = self.published.row_feeds.lock().publish(view.clone(), &changed);
         drop(previous);
-        self.published.publish(view, change);
+        self.published.publish(view, change.clone());
+        if let Some(Change::Applied(applied)) = change {
+            self.published.lately.note(applied, records);
+        }
         self.pins.clear();
         if called {
             *self.published.called_at.lock() = Some(Instant::now());
@@ -120,7 +124,7 @@ impl StateMachine for Machine {
         // The commit that failed has been made after all, and the log will not repeat it.
         if notes != before {
             self.replaced = true;
-            self.publish();
+            self.publish(Records::default());
         }
         Ok(notes)
     }
@@ -172,9 +176,10 @@ impl StateMachine for Machine {
         self.position = position;
         self.published.marks.note(position, &self.changes);
         self.stored.push(hawser_tree::ChangedKeys::of(&self.changes).into());
+        let records = Records::of(&self.changes, &self.effects.events);
         self.store.commit(take(&mut self.changes), notes)?;
         self.published.digests.note(position, self.store.snapshot());
-        self.publish();
+        self.publish(records);
         Ok(())
     }
 
