@@ -77,9 +77,11 @@ pub fn run(run: &Run, arguments: &Arguments, nodes: usize) -> Result<()> {
         let holds_all = |site: &str| Ok(lab.status(site)?.tentative_entries >= tentative);
         time(lab, arguments, &apart, &|| at_both(&holds_all))?;
     }
-    let knows_all = |site: &str| Ok(lab.path_status(site, &last(site))?.state == "committed");
-    time(lab, arguments, &lab.sites(), &|| at_both(&knows_all))?;
-    stage("landing the versions", || bed.deliver_all())?;
+    let shows_all = |site: &str| {
+        Ok(lab.path_status(site, &last(site))?.state == "committed" && lab.status(site)?.incoming_files == 0)
+    };
+    time(lab, arguments, &lab.sites(), &|| at_both(&shows_all))?;
+    stage("delivering the rest", || bed.deliver_all())?;
     check_equal(lab, [SHORE, VESSEL].iter().flat_map(|site| lab.nodes(site)).collect())?;
     each_at_once(lab.sites(), |site| {
         let (memory, start) = (peak_memory_mb(lab, &site)?, Instant::now());
