@@ -177,6 +177,16 @@ impl Batch {
     }
 }
 
+/// Whether `batches` have only commits, or only tentative entries of one origin. Those are numbered, so each is refused until
+/// all before it are in. Otherwise only the order of the batches keeps an entry behind all that its author had seen.
+pub fn are_one_sequence(batches: &[Batch]) -> bool {
+    let mut sequences = batches.iter().flat_map(|batch| {
+        let origins = batch.tentative.iter().flat_map(|run| &run.entries).map(|entry| Some(entry.id.origin));
+        batch.commits.iter().map(|_| None).chain(origins)
+    });
+    sequences.next().is_none_or(|first| sequences.all(|other| other == first))
+}
+
 impl Commits {
     /// The CSN of the last.
     pub(crate) fn last(&self) -> Csn {

@@ -27,7 +27,7 @@ pub mod transfer;
 mod vector;
 mod writer;
 
-pub use batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, Run, Salvage};
+pub use batch::{Batch, BatchError, CommitRun, Commits, MAX_BATCHES, Run, Salvage, are_one_sequence};
 pub use chain::{Chain, Claim, Point, Signature, Term};
 pub use command::{Command, EFFORT, Executed, FleetError, Refusal, Reply, execute, execute_for, is_started};
 pub use exchange::{

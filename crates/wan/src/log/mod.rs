@@ -29,8 +29,9 @@ use crate::log::wire::{Decoder, Encoder};
 /// How often the exchange is told the time.
 const TICK: Duration = Duration::from_millis(100);
 
-/// While some batches are ingested, more are decoded until they pass this. They then go in together.
-const AHEAD_BYTES: usize = 512 << 10;
+/// While some batches are ingested, more are decoded until they pass this. They then go in together, as some ten
+/// large slices, of which only the first has nothing to overlap with.
+const AHEAD_BYTES: usize = 2 << 20;
 
 /// A batch costs a signature and a packet, several times what an entry does. So once a distant peer has
 /// all there is, what comes within this time of the last batch goes together, or within twice that in a large fleet.
