@@ -47,6 +47,11 @@ impl Horizon {
         self.beyond(&held).0.into_keys().map(tip).collect()
     }
 
+    /// By how many timestamps it lies beyond an entry that `origin` made at `lamport`. No more of its entries lie between.
+    pub fn lead_over(&self, origin: Origin, lamport: Lamport) -> u64 {
+        self.0.get(&origin).map_or(0, |last| last.0.saturating_sub(lamport.0))
+    }
+
     /// Adds all of `other`.
     pub fn merge(&mut self, other: &Self) {
         self.0.extend(other.beyond(self).0);

@@ -80,6 +80,14 @@ impl Backlog {
         self.held_back = authors;
     }
 
+    /// Puts an author's line in the order of the store's rows, which are then read and written block by block.
+    /// A file's versions come together, so it is looked up once for all that have been superseded.
+    pub fn sort_by_object(&mut self, author: SiteId) {
+        if let Some(line) = self.lines.get_mut(&author) {
+            line.waiting.make_contiguous().sort_unstable();
+        }
+    }
+
     /// The head of the line that has the least on its way, if it may have more.
     pub fn next(&self, now: Duration) -> Option<(SiteId, Seen)> {
         let sharers = self.sharers();
@@ -96,7 +104,9 @@ impl Backlog {
         let Some(line) = self.lines.get(&author) else { return Vec::new() };
         let count = (room / self.authors())
             .min(line.room_bytes(now, self.sharers()) as usize / LARGEST_GUESS_BYTES as usize);
-        line.waiting.iter().take(count.max(1)).map(|seen| seen.object).collect()
+        let mut objects = Vec::from_iter(line.waiting.iter().take(count.max(1)).map(|seen| seen.object));
+        objects.dedup();
+        objects
     }
 
     fn authors(&self) -> usize {

@@ -110,7 +110,8 @@ impl Driver {
             let horizon = self.horizon.borrow_and_update().clone();
             self.puller.handle_horizon(&horizon);
             let authors = self.log_first.handle_shortfall(now, horizon.shortfall_of(&view.log()));
-            self.puller.handle_entries_coming(authors);
+            let long = self.log_first.long_among(&authors, &horizon);
+            self.puller.handle_entries_coming(authors, long);
         }
         self.follow_rules(&view);
         let actions = self.puller.poll(now, &view);

@@ -17,7 +17,7 @@ use super::driver::Input;
 use super::puller::Arrival;
 
 /// The site cuts a batch into commands that no local save queues long behind.
-const MAX_BATCH: usize = 2048;
+const MAX_BATCH: usize = 4096;
 
 /// Each landing takes a turn from the log's intake, however small. So a backlog's begin no more often than this,
 /// unless they are large.
@@ -91,7 +91,7 @@ async fn land(shared: &Shared, mut secured: mpsc::UnboundedReceiver<Arrival>) {
         }
         shared.landed.send_replace(());
         shared.tell(Input::Landed(batch.drain(..).map(|arrival| arrival.wanted).collect()));
-        if is_backlog && secured.len() < MAX_BATCH / 4 {
+        if is_backlog && secured.len() < MAX_BATCH / 8 {
             tokio::time::sleep_until(next).await;
         }
     }

@@ -50,6 +50,8 @@ pub(super) struct Intake {
     pub fresh: Fresh,
     /// Some entries of a backlog have yet to arrive.
     is_log_short: bool,
+    /// The authors whose small files wait only because their logs are very long.
+    long_logs: BTreeSet<SiteId>,
     /// Fresh saves that nobody could supply, and when to ask for them again.
     unsupplied: Vec<ObjectId>,
     retries: Sweep,
@@ -93,10 +95,20 @@ impl Puller {
     }
 
     /// The backlog of these `authors`' entries, and of no others, is [still arriving](crate::fetch::log_first).
-    pub fn handle_entries_coming(&mut self, mut authors: BTreeSet<SiteId>) {
+    /// Some of those logs are very `long`.
+    pub fn handle_entries_coming(&mut self, mut authors: BTreeSet<SiteId>, mut long: BTreeSet<SiteId>) {
         self.intake.is_log_short = !authors.is_empty();
-        authors.retain(|author| self.plan.is_narrow(self.plan.me) || self.plan.is_narrow(*author));
-        Class::BY_SIZE.into_iter().for_each(|class| self.intake.backlogs[class].hold_back(authors.clone()));
+        let is_narrow = |author: &SiteId| self.plan.is_narrow(self.plan.me) || self.plan.is_narrow(*author);
+        authors.retain(is_narrow);
+        long.retain(|author| !is_narrow(author));
+        for class in Class::BY_SIZE {
+            let also = long.iter().filter(|_| class == Class::Small);
+            self.intake.backlogs[class].hold_back(authors.iter().chain(also).copied().collect());
+        }
+        for ended in self.intake.long_logs.difference(&long).filter(|author| !is_narrow(author)) {
+            self.intake.backlogs[Class::Small].sort_by_object(*ended);
+        }
+        self.intake.long_logs = long;
     }
 
     pub fn handle_changed(&mut self, object: ObjectId) {

@@ -73,7 +73,7 @@ fn a_burst_of_saves_passes_a_backlog_that_was_given_up_with_its_link() {
 fn a_burst_of_saves_does_not_wait_for_the_log() {
     let mut world = World::new();
     world.run(2);
-    world.sites[HERE].puller.handle_entries_coming([id(AUTHOR)].into());
+    world.sites[HERE].puller.handle_entries_coming([id(AUTHOR)].into(), [].into());
     (0..300).for_each(|file| _ = world.save(file, &noise(file, 1000)));
     world.finish_within(8);
     assert_eq!(world.sites[HERE].classes, [Class::FreshSmall; 300]);
