@@ -227,9 +227,11 @@ impl Intake<'_, '_> {
             || entry.ops.iter().any(|op| {
                 matches!(op.action, Action::Stored | Action::Missing | Action::Lapsed | Action::Forget)
             });
-        let is_entitled = (!for_primary || view.has_authority(author))
-            && entry.fleet.as_ref().is_none_or(|change| office::is_entitled(&view, author, change));
-        if !is_entitled && !is_committed {
+        let is_entitled = || {
+            (!for_primary || view.has_authority(author))
+                && entry.fleet.as_ref().is_none_or(|change| office::is_entitled(&view, author, change))
+        };
+        if !is_committed && !is_entitled() {
             return Err(BatchError::NotPrimary(id));
         }
         if let Some(FleetChange::Level(level)) = entry.fleet

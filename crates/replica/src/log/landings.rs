@@ -3,7 +3,7 @@
 //! Invariant: each row lies among those of [`super::former`], under its entry, and so goes when that leaves the log.
 
 use hawser_model::{EntryRef, Lamport, Level, ObjectId, Origin, Seen};
-use hawser_tree::storage::{Key, Table, load, side_by_side};
+use hawser_tree::storage::{Key, Table, load};
 use hawser_tree::{Latecomers, Tree, Version, View};
 use serde::{Deserialize, Serialize};
 
@@ -27,12 +27,12 @@ pub(crate) fn note(tree: &mut Tree, versions: &[Seen]) {
     if tree.view().level() < Level::LANDING_TIMES {
         return;
     }
-    let rows = tree.rows();
-    let due = side_by_side(rows, versions, |seen| View::new(rows).awaiting_landing(*seen));
-    let second = tree.now().parts().0;
-    due.into_iter()
-        .flatten()
-        .for_each(|(version, replaced)| put(tree, &version, Landing { second, replaced }));
+    let (rows, second) = (tree.rows(), tree.now().parts().0);
+    let due = tree.view().map(versions, |view, seen| {
+        let (version, replaced) = view.awaiting_landing(*seen)?;
+        is_first(view, rows, &version).then(|| (key(&version), Landing { second, replaced }))
+    });
+    due.into_iter().flatten().for_each(|(key, landing)| tree.txn().put(Table::Former, key, &landing));
 }
 
 /// For the end of a command.
@@ -54,13 +54,15 @@ pub(crate) fn note_discard(tree: &mut Tree, id: ObjectId) {
     }
 }
 
-/// Only the first counts: one that was lost lands again.
 fn put(tree: &mut Tree, version: &Version, landing: Landing) {
-    if version.by.site != tree.view().site()
-        && tree.rows().get(Table::Former, key(version).as_ref()).is_none()
-    {
+    if is_first(&tree.view(), tree.rows(), version) {
         tree.txn().put(Table::Former, key(version), &landing);
     }
+}
+
+/// Whether it is another site's, and no landing of it has been noted. One that was lost lands again.
+fn is_first(view: &View, rows: &dyn Rows, version: &Version) -> bool {
+    version.by.site != view.site() && rows.get(Table::Former, key(version).as_ref()).is_none()
 }
 
 impl Log<'_> {

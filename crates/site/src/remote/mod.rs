@@ -42,6 +42,7 @@ pub(crate) struct Turn {
     /// A slice holds this meanwhile, so that the next does not pass it.
     waiting: tokio::sync::Mutex<()>,
     in_flight: Semaphore,
+    reading_ahead: Arc<Semaphore>,
     /// Each intake that is under way holds a clone.
     intakes: Arc<()>,
     entries: Mutex<Pace>,
@@ -51,7 +52,8 @@ pub(crate) struct Turn {
 impl Default for Turn {
     fn default() -> Self {
         let (patience, waiting, intakes, entries, versions) = Default::default();
-        Self { patience, waiting, in_flight: Semaphore::new(IN_FLIGHT), intakes, entries, versions }
+        let (in_flight, reading_ahead) = (Semaphore::new(IN_FLIGHT), Semaphore::new(IN_FLIGHT).into());
+        Self { patience, waiting, in_flight, reading_ahead, intakes, entries, versions }
     }
 }
 
@@ -102,6 +104,7 @@ impl Site {
                 }
                 flights.push_back(take_in(ingest(&batches[sent..end]), end, is_early));
                 sent = end;
+                self.read_ahead(&batches[sent..]);
             }
             let Some((reply, end, is_early)) = flights.next().await else { return Ok(()) };
             match reply {
@@ -119,6 +122,22 @@ impl Site {
                 Err(refusal) => return Err(refusal),
             }
         }
+    }
+
+    /// Has an idle processor bring the rows for the next slice of `batches` into the store's cache. Nobody waits for that.
+    fn read_ahead(&self, batches: &[Batch]) {
+        if batches.is_empty() || hawser_store::reader_count() <= IN_FLIGHT {
+            return;
+        }
+        let Ok(permit) = Arc::clone(&self.0.remote_turn.reading_ahead).try_acquire_owned() else { return };
+        let (view, next) = (self.view(), batches[..self.slice().takes(batches)].to_vec());
+        tokio::task::spawn_blocking(move || {
+            let (tree, _permit) = (view.tree(), permit);
+            next.iter()
+                .flat_map(Batch::entries)
+                .filter(|it| it.check().is_ok())
+                .for_each(|it| tree.read_ahead(it));
+        });
     }
 
     /// Takes one step of a transfer. After the last, it returns when the new state is shown.

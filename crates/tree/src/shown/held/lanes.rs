@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use hawser_model::{EntryRef, Lamport, ObjectId, Origin, Place, Unit, codec};
+use hawser_model::{Entry, EntryRef, Lamport, ObjectId, Origin, Place, Unit, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{HeldEntry, Step};
@@ -94,6 +94,18 @@ impl View<'_> {
         // Entries that followed each other in a circle would wait for ever.
         let named = held.after.entries.iter().filter(|it| it.lamport < held.at.lamport && self.is_held(**it));
         BTreeSet::from_iter(own.chain(named.copied())).into_iter().collect()
+    }
+
+    /// Reads the rows that taking in `entry` will begin with, so that a store which has a cache has them at hand.
+    pub fn read_ahead(&self, entry: &Entry) {
+        entry
+            .changes()
+            .for_each(|(_, op)| drop(self.rows.get(Table::Objects, Key::of(op.seen.object).as_ref())));
+        if self.header.totals.held_entries > 0 {
+            for lane in self.lanes_of(&Vec::from_iter(entry.ops.iter().filter_map(Step::of)), &[]) {
+                self.tip(&lane, entry.id.origin);
+            }
+        }
     }
 
     pub(super) fn tip(&self, lane: &Lane, origin: Origin) -> Option<Tip> {
