@@ -78,7 +78,7 @@ pub fn run(run: &Run, arguments: &Arguments, nodes: usize) -> Result<()> {
         time(lab, arguments, &apart, &|| at_both(&holds_all))?;
     }
     let shows_all = |site: &str| {
-        Ok(lab.path_status(site, &last(site))?.state == "committed" && lab.status(site)?.incoming_files == 0)
+        Ok(lab.path_status(site, &last(site))?.state == "committed" && lab.status(site)?.incoming_bytes == 0)
     };
     time(lab, arguments, &lab.sites(), &|| at_both(&shows_all))?;
     stage("delivering the rest", || bed.deliver_all())?;
