@@ -4,6 +4,7 @@ mod bytes;
 mod calls;
 mod cargo;
 mod digests;
+mod intake;
 mod leases;
 mod locks;
 mod voters;

@@ -191,3 +191,29 @@ fn a_file_that_was_lately_used_comes_first_and_then_its_folder() {
         assert!(world.sites[AUTHOR].sent_bytes < 1500 * 20_100, "something came twice");
     }
 }
+
+#[test]
+fn behind_a_very_long_log_small_files_land_once_and_in_order_and_no_others_wait() {
+    let mut world = World::new();
+    world.run(2);
+    world.sites[HERE].puller.handle_entries_coming([id(AUTHOR)].into(), [id(AUTHOR)].into());
+    let mut newest = Vec::new();
+    for round in 0..5 {
+        newest = (0..400).rev().map(|file| world.save(file, &noise(1000 * round + file, 100))).collect();
+        world.draw_horizon();
+        world.run(3);
+    }
+    let larger = world.save(1000, &noise(0, 300_000));
+    world.draw_horizon();
+    let fresh = world.save(1001, &noise(1, 100));
+    world.run(8);
+    assert!(has_landed(&world, &[larger, fresh]));
+    let early = world.sites[HERE].landed.len();
+    assert!(early < 200, "{early} have landed");
+
+    world.sites[HERE].puller.handle_entries_coming([].into(), [].into());
+    world.finish_within(20);
+    let later = &world.sites[HERE].landed[early..];
+    assert!(has_landed(&world, &newest) && later.len() <= newest.len());
+    assert!(later[0].seen.object < later[later.len() - 1].seen.object);
+}
