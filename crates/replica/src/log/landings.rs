@@ -3,7 +3,7 @@
 //! Invariant: each row lies among those of [`super::former`], under its entry, and so goes when that leaves the log.
 
 use hawser_model::{EntryRef, Lamport, Level, ObjectId, Origin, Seen};
-use hawser_tree::storage::{Key, Table, load};
+use hawser_tree::storage::{Key, Rows, Table, load};
 use hawser_tree::{Latecomers, Tree, Version, View};
 use serde::{Deserialize, Serialize};
 
