@@ -154,9 +154,12 @@ impl Site {
         Ok(())
     }
 
-    /// How much one command may do just now.
+    /// How much one command may do just now, of work that is not timed.
     pub(crate) fn effort(&self) -> u64 {
-        self.slice().effort
+        match self.is_cramped() || self.was_called_within(AT_WORK_FOR) {
+            true => Slice::SMALL.effort,
+            false => Slice::LARGE.effort,
+        }
     }
 
     /// Shows versions whose bytes are durable at this site, in slices.
@@ -180,10 +183,8 @@ impl Site {
     }
 
     fn slice(&self) -> Slice {
-        // On a disk that is nearly full, a large one would overshoot into the room that is kept for saves.
-        let is_cramped = self.content().space().is_ok_and(|space| space.incoming_bytes == 0);
         let turn = &self.0.remote_turn;
-        let slice = if is_cramped {
+        let slice = if self.is_cramped() {
             Slice::SMALL
         } else if self.was_called_within(AT_WORK_FOR) {
             let least = Slice::SMALL.for_threads(hawser_store::reader_count());
@@ -195,6 +196,11 @@ impl Site {
             1 => slice,
             _ => Slice { versions: slice.versions.min(MOST_VERSIONS_BESIDE_ENTRIES), ..slice },
         }
+    }
+
+    /// On a disk that is nearly full, a large slice would overshoot into the room that is kept for saves.
+    fn is_cramped(&self) -> bool {
+        self.content().space().is_ok_and(|space| space.incoming_bytes == 0)
     }
 
     fn was_called_within(&self, span: Duration) -> bool {

@@ -57,9 +57,10 @@ impl Slice {
     }
 }
 
+/// A peer may claim any number of notices.
 pub(super) fn weight_of(batch: &Batch) -> u64 {
     match batch.weight() {
-        full if full >= Slice::SMALL.weight => full,
+        full if full >= Slice::SMALL.weight => full.min(Slice::LARGE.weight),
         entries => entries.max(LEAST_WEIGHT).max(codec::encode(batch).len() as u64 / BYTES_PER_WEIGHT),
     }
 }
