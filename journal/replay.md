@@ -91,7 +91,7 @@ Batches went from 256 entries to 64, so that one is a short wait for a local cal
 ## What is left
 
 - A commit that does not commute with a long queue, such as a change of mode on a file with 200,000 offline saves, costs a fold for
-  each command that has one. So do moves of directories that depend on each other. That takes time, but stalls nobody.
+  each command that has one. So do moves of directories that depend on each other. That takes time, but stalls nobody. [Most of that has since gone](bounded-replay.md).
 - While a rehearsal runs, all other sites' entries wait.
 - A slice executes its whole command again, up to 2,048 entries if the site was idle when it began. And the switch stores every
   directory whose move came out otherwise, however many those are.

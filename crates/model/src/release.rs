@@ -84,6 +84,8 @@ impl Level {
     pub const CARRIED_VERSIONS: Self = Self(6);
     /// Adds the marks on [`crate::Privileges`] and an [`crate::AccessChange`] by which a set-id bit passes to no other user or group.
     pub const BOUND_PRIVILEGES: Self = Self(6);
+    /// Adds the note by which replay skips the end of a file's tentative operations.
+    pub const QUEUE_TAILS: Self = Self(6);
     /// Adds the rows of the entries that wait for a lock.
     pub const WAITS_FOR_LOCKS: Self = Self(6);
     /// Adds the row by which a file that a silent node has just closed stays held.

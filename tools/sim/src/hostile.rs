@@ -101,7 +101,8 @@ impl Replica {
                     let (exchange, end) = &mut ends[to];
                     let batch = exchange.handle_message(&Log::new(&end.rows), ids[from], message);
                     if let Some(batch) = batch.expect("honest peers keep to the protocol") {
-                        end.execute(&Command::ingest(batch)).expect("what one site accepts, all do");
+                        let command = Command::ingest(batch);
+                        while end.execute(&command).expect("what one site accepts, all do") == Reply::Again {}
                     }
                 }
             }

@@ -54,7 +54,7 @@ impl Adopter {
         let work = work.entry(id).or_insert_with(|| Work::load(tree, id));
         work.changed = true;
         if committed.iter().chain(&work.shown).any(Object::is_directory) {
-            moves.disturb(id);
+            moves.disturb_unseen(id);
         }
         let (mut base, line) = (work.base.take().unwrap_or_default(), Line::Object(id));
         let leaves = |(_, Context { arrival, .. }): &(Op, Context)| {
@@ -85,7 +85,7 @@ impl Adopter {
         if base.queue.is_empty() {
             work.shown = committed;
         } else {
-            base.object = committed;
+            (base.object, base.marks.tail) = (committed, None);
             (work.base, work.stale) = (Some(base), true);
         }
     }

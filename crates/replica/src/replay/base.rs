@@ -1,6 +1,6 @@
 //! The committed state of an object that has tentative operations.
 
-use hawser_model::{Action, Lamport, ObjectId, Op, Origin};
+use hawser_model::{Action, Added, Lamport, ObjectId, Op, Origin};
 use hawser_rules::Outcome;
 use hawser_tree::storage::{Rows, Table, load_object_row};
 use hawser_tree::{Arrival, Object};
@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Step;
 use super::queue::Queue;
+use super::tail::Tail;
 
 /// One row of `Table::Bases`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +29,8 @@ pub(super) struct Marks {
     /// The branches on which they do not commute with a save: by whom, and when last.
     edited: Vec<(usize, Origin, Lamport)>,
     dropped: bool,
+    #[serde(with = "Added::<4382>")]
+    pub tail: Option<Box<Tail>>,
 }
 
 impl Base {
@@ -58,7 +61,7 @@ impl Marks {
             (&op.action, step.outcome),
             (_, Outcome::Forked | Outcome::MoveMetMove | Outcome::DeleteMetEdit | Outcome::DeleteMetMove)
                 | (Action::Move { .. } | Action::OnFork(_), Outcome::Applied)
-                | (Action::Replace { .. }, _)
+                | (Action::Replace { .. } | Action::Unread | Action::Reviewed, _)
         );
         let edited = match step.outcome {
             _ if is_aside => 0..0,
@@ -67,6 +70,17 @@ impl Marks {
         };
         self.edited.retain(|(branch, origin, _)| !edited.contains(branch) || *origin != arrival.origin);
         self.edited.extend(edited.map(|branch| (branch, arrival.origin, arrival.lamport)));
+    }
+
+    /// Notes what the operations in the `tail` of the marks `earlier` did, which a fold has skipped.
+    pub fn note_skipped(&mut self, earlier: &Self, tail: &Tail) {
+        self.dropped |= earlier.dropped;
+        for &(branch, origin, lamport) in earlier.edited.iter().filter(|it| tail.names(it.0)) {
+            match self.edited.iter_mut().find(|it| (it.0, it.1) == (branch, origin)) {
+                Some((.., last)) => *last = lamport.max(*last),
+                None => self.edited.push((branch, origin, lamport)),
+            }
+        }
     }
 
     /// Whether a save that sorts before some of the queue has the same effect on top of `shown`.

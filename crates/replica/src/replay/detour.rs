@@ -240,7 +240,7 @@ fn key(id: ObjectId) -> Key {
 }
 
 /// The old version that an operation names. Those are the object's own, and this fold leaves them alone.
-struct Unchanging(Option<OldVersion>);
+pub(super) struct Unchanging(pub Option<OldVersion>);
 
 impl Surroundings for Unchanging {
     fn old_version(&self, _: Seen) -> Option<OldVersion> {

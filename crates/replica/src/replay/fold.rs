@@ -12,8 +12,10 @@ use hawser_tree::{Object, Tree};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::above::Above;
 use super::base::{Base, Marks};
 use super::queue::{Line, Rank};
+use super::tail::Tail;
 use super::{Layer, Replay, Work};
 
 /// The row of `Table::Folds` that has the [`Joint`] fold. No object's key is so short.
@@ -21,6 +23,9 @@ const JOINT_KEY: &[u8] = b"joint";
 
 /// How many operations of a queue are read at a time.
 const READ_AHEAD: usize = 128;
+
+/// A command may spend so many times its effort on the directories [`Above`] its own, for each of which it reads a few.
+const EFFORTS_FOR_ABOVE: u64 = 4;
 
 /// What one command may spend on folds.
 #[derive(Clone, Copy)]
@@ -84,6 +89,7 @@ impl Replay {
         let (moved, unmoved): (Vec<_>, Vec<_>) =
             self.stale().into_iter().partition(|id| self.work[id].has_moves());
         let mut joint: Option<Joint> = saved(tree, JOINT_KEY);
+        let limit = effort.operations.saturating_mul(EFFORTS_FOR_ABOVE);
 
         let mut outcome = self.fold_alone(tree, &unmoved, &mut effort);
         if outcome.is_ok() {
@@ -93,7 +99,12 @@ impl Replay {
         }
         if let Err(Halt::Entangled) = outcome {
             self.work.values_mut().filter(|work| work.has_moves()).for_each(|work| work.fold = None);
-            outcome = self.fold_jointly(tree, joint.get_or_insert_default(), &mut effort);
+            // Between a rehearsal's slices, local moves may put other directories above these.
+            let above = effort.horizon.is_none().then(|| self.above_disturbed(tree, limit)).flatten();
+            outcome = match above {
+                Some(above) => self.fold_above(tree, above),
+                None => self.fold_jointly(tree, joint.get_or_insert_default(), &mut effort),
+            };
         }
 
         if outcome.is_err() {
@@ -127,6 +138,14 @@ impl Replay {
 
     fn fold_alone(&mut self, tree: &mut Tree, objects: &[ObjectId], effort: &mut Effort) -> Result<(), Halt> {
         objects.iter().try_for_each(|id| self.advance(tree, *id, Layer::Alone, None, effort))
+    }
+
+    fn fold_above(&mut self, tree: &mut Tree, Above { directories, moves }: Above) -> Result<(), Halt> {
+        // Moves that are not redone may now read any of these.
+        self.moves.cross(tree, &Vec::from_iter(directories));
+        let effort = &mut Effort { operations: u64::MAX, horizon: None };
+        moves.iter().try_for_each(|&(rank, id)| self.advance(tree, id, Layer::Joint, Some(rank), effort))?;
+        moves.iter().try_for_each(|&(_, id)| self.advance(tree, id, Layer::Joint, None, effort))
     }
 
     fn fold_jointly(&mut self, tree: &mut Tree, joint: &mut Joint, effort: &mut Effort) -> Result<(), Halt> {
@@ -170,11 +189,18 @@ impl Replay {
             let fold = work.fold.get_or_insert_with(|| Box::new(Fold::resume(tree, id, base, layer)));
             let Some((op, context)) = fold.next(tree, id, base, end) else { return Ok(()) };
             let rank = Rank::of(&context);
+            // A rehearsal keeps its progress, and not the rows that its batch has written for the tail.
+            if effort.horizon.is_none() && fold.skip_tail(base, work.shown.as_ref(), rank) {
+                continue;
+            }
             if effort.can_keep(rank) {
                 effort.operations = effort.operations.checked_sub(1).ok_or(Halt::Unfinished)?;
             } else {
                 fold.save(tree, id);
             }
+            let Progress { object, marks, operations, .. } = &mut fold.progress;
+            marks.tail =
+                Tail::with(marks.tail.take(), &tree.view(), (object.as_ref(), *operations), (&op, &context));
             let is_move = work.is_moved_by(&op);
             // All that an operation names sorts before it, so it fails only for a place that it may not read.
             let step = self.apply(tree, layer, &op, &context);
@@ -243,6 +269,20 @@ impl Fold {
             self.ahead.extend(rest.take(READ_AHEAD.min(left as usize)));
         }
         self.ahead.pop_front_if(|(_, context)| end.is_none_or(|end| Rank::of(context) <= end))
+    }
+
+    /// Goes past the queue's tail, if that begins at `next` and would come out as it is `shown`.
+    fn skip_tail(&mut self, base: &Base, shown: Option<&Object>, next: Rank) -> bool {
+        let Progress { object, marks, last, operations, .. } = &mut self.progress;
+        let (Some(tail), Some(folded), Some(shown)) = (&base.marks.tail, object, shown) else { return false };
+        if !tail.is_as_before(folded, *last, next) {
+            return false;
+        }
+        let (end, length) = tail.skip(folded, &mut marks.tail, shown);
+        marks.note_skipped(&base.marks, tail);
+        (*last, *operations) = (Some(end), *operations + length);
+        self.ahead.clear();
+        true
     }
 
     fn save(&mut self, tree: &mut Tree, id: ObjectId) {

@@ -6,7 +6,7 @@
 //! - an operation that sorts last is applied on top, and nothing is redone;
 //! - an operation that commits from the front of its queue had that effect already, and is retired;
 //! - a save that commutes with all that it passes, either way, is treated like those two;
-//! - anything else makes the object *stale*: it is folded again from its base, once for the batch.
+//! - anything else makes the object *stale*: it is folded again from its base, once for the batch, and if possible only up to its [`tail`].
 //!
 //! Only the [`moves`] of directories depend on other objects, and may have to be folded together. All else
 //! on a command's [`agenda`] can be done side by side.
@@ -16,6 +16,7 @@
 //! Readers see only the result, since it is stored in one transaction. A [`fold`] that is too long
 //! for one command is rehearsed beside what they see.
 
+mod above;
 mod adopter;
 mod agenda;
 mod base;
@@ -23,6 +24,7 @@ mod detour;
 mod fold;
 mod moves;
 mod queue;
+mod tail;
 
 use foldhash::HashMap;
 use hawser_model::{Action, ObjectId, Op, Seen};
@@ -38,6 +40,7 @@ use fold::Fold;
 pub(crate) use fold::{Effort, Unfinished};
 use moves::Moves;
 use queue::{Line, Rank};
+use tail::Tail;
 
 use crate::log::former::Former;
 use crate::sum::{Addend, Sum};
@@ -104,6 +107,14 @@ impl Replay {
             base.moves += 1;
             work.stale |= !self.moves.insert(tree, rank, id);
         }
+        let tail = base.marks.tail.take();
+        base.marks.tail = match (work.stale, is_last) {
+            (true, _) => tail.filter(|it| is_last || it.follows(rank)),
+            (false, true) => {
+                Tail::with(tail, &tree.view(), (work.shown.as_ref(), base.queue.length() - 1), (op, context))
+            }
+            (false, false) => None,
+        };
         work.follow(tree, op, context, is_last);
         if work.stale {
             self.note_stale(id);
@@ -127,6 +138,9 @@ impl Replay {
             self.sum.subtract(Addend::object(id, work.committed()));
         }
         work.note_commit(tree, op, context);
+        if work.is_moved_by(op) {
+            self.moves.note_passed(work.first_parent().into_iter().chain(above::targets_of(op)));
+        }
         // The primary's word on bytes is in nothing that is shown, so its place in the order does not matter there.
         if !was_tentative && op.action != Action::Stored {
             work.follow(tree, op, context, work.base.is_none());
@@ -142,9 +156,10 @@ impl Replay {
                 let may_overtake = base.marks.allow_to_overtake(op, &context.arrival, &step);
                 // It had no effect while it was tentative.
                 work.stale |= op.action == Action::Forget;
-                self.retire(tree, id, context, is_move, may_overtake);
+                self.retire(tree, op, context, is_move, may_overtake);
             }
             Some(base) if !work.stale && base.marks.commutes_with(op, &step) => {
+                base.marks.tail = base.marks.tail.take().and_then(|it| it.after(&tree.view(), (op, context)));
                 self.apply(tree, Layer::Shown, op, context)?;
             }
             Some(_) => self.note_stale(id),
@@ -157,18 +172,14 @@ impl Replay {
     }
 
     /// Takes an operation that has just been applied to its object's base out of the queues.
-    fn retire(
-        &mut self,
-        tree: &mut Tree,
-        id: ObjectId,
-        context: &Context,
-        is_move: bool,
-        may_overtake: bool,
-    ) {
+    fn retire(&mut self, tree: &mut Tree, op: &Op, context: &Context, is_move: bool, may_overtake: bool) {
+        let id = op.seen.object;
         let (work, rank) = (self.work.get_mut(&id).expect("just read"), Rank::of(context));
         let base = work.base.as_mut().expect("it has a tentative operation");
         let was_first = base.queue.remove(tree.txn(), Line::Object(id), rank);
         work.stale |= !was_first && !may_overtake;
+        let tail = base.marks.tail.take();
+        base.marks.tail = tail.and_then(|it| it.without(&tree.view(), (op, context), was_first));
         work.admitted.mark_committed(&context.arrival);
         if work.stale || !was_first {
             work.admitted.disturb();
@@ -294,6 +305,14 @@ impl Work {
 
     fn committed(&self) -> Option<&Object> {
         self.base.as_ref().map_or(self.shown.as_ref(), |base| base.object.as_ref())
+    }
+
+    /// A directory's parent before any tentative move.
+    fn first_parent(&self) -> Option<ObjectId> {
+        match &self.base {
+            Some(base) => base.parent(),
+            None => self.shown.as_ref().map(|object| object.trunk().place.parent),
+        }
     }
 
     /// Whether `op` moves this, and so could close a cycle.

@@ -1,8 +1,8 @@
 //! What ties the tentative moves of directories together.
 //!
 //! A move reads the places of its target's ancestors, to see whether it closes a cycle. Each
-//! directory so read is marked as *crossed*. If the history of a crossed directory changes, all the
-//! moves are folded again in one order; a change to any other concerns that directory alone.
+//! directory so read is marked as *crossed*. If the history of a crossed directory changes, the moves of
+//! those [above](super::above) it are folded again in one order; a change to any other concerns that directory alone.
 
 use hawser_model::ObjectId;
 use hawser_tree::Tree;
@@ -19,6 +19,10 @@ pub(super) struct Moves {
     row: Option<Row>,
     /// Directories whose places may have changed at some point of the order, and have not been folded since.
     disturbed: Vec<ObjectId>,
+    /// Where directories were before this command's commits moved them, and where those may have taken them.
+    passed: Vec<ObjectId>,
+    /// It is not known where some disturbed ones have been.
+    has_unseen: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -52,6 +56,22 @@ impl Moves {
 
     pub fn disturb(&mut self, directory: ObjectId) {
         self.disturbed.push(directory);
+    }
+
+    /// Likewise, for one whose committed state is replaced as a whole.
+    pub fn disturb_unseen(&mut self, directory: ObjectId) {
+        self.disturb(directory);
+        self.has_unseen = true;
+    }
+
+    /// Notes parents that a directory has had, and that its base and its queue may no longer name.
+    pub fn note_passed(&mut self, parents: impl IntoIterator<Item = ObjectId>) {
+        self.passed.extend(parents);
+    }
+
+    /// The disturbed directories and their former parents, if all those are known.
+    pub fn starts(&self) -> Option<Vec<ObjectId>> {
+        (!self.has_unseen).then(|| [&self.disturbed[..], &self.passed].concat())
     }
 
     pub fn cross(&mut self, tree: &mut Tree, directories: &[ObjectId]) {

@@ -38,7 +38,7 @@ impl Rank {
         self.0
     }
 
-    fn successor(self) -> Self {
+    pub fn successor(self) -> Self {
         Self(self.0, self.1, self.2 + 1)
     }
 }

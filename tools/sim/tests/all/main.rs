@@ -3,6 +3,7 @@
 mod absence;
 mod appends;
 mod backups;
+mod bench;
 mod bounds;
 mod conflicts;
 mod databases;
@@ -25,6 +26,7 @@ mod rejoining;
 mod renames;
 mod renumbering;
 mod resolving;
+mod returns;
 mod revisions;
 mod saves;
 mod scale;
