@@ -43,6 +43,8 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 ## Logs and sites
 
 - [Rollback and replay](replay.md)
+- [Redoing less of a long queue](bounded-replay.md)
+- [A budget of steps for each command](budgets.md)
 - [Replay on several threads](parallel-replay.md)
 - [Landing and replay beyond one thread](landing.md)
 - [Dropping history](reclaiming.md)

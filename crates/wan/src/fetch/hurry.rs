@@ -83,7 +83,7 @@ impl Wan {
             tokio::time::sleep(ROUND).await;
         }
         // What they let through may take a few ticks to show.
-        while self.0.site.view().tree().totals().overdue_looks > 0 {
+        while self.0.site.view().tree().is_admitting() {
             tokio::time::sleep(ROUND).await;
         }
         self.0.site.settle().await;

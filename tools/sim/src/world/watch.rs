@@ -17,6 +17,9 @@ use crate::history::{SiteIndex, User};
 use crate::metered::Metered;
 use crate::shown::Tree;
 
+/// The budget of any command in a seed.
+const READS_PER_COMMAND: u64 = 4_096;
+
 impl World {
     pub(super) fn execute(&mut self, index: SiteIndex, command: Command) -> Checked<Result<Reply, Refusal>> {
         let node = if let Command::Call { uid, .. } = command { Some(node_of(uid)) } else { None };
@@ -39,8 +42,10 @@ impl World {
             self.watch_old_handle(index, save);
         }
 
-        let Executed { reply, changes, events, log_grew } =
-            execute_for(caller, &Metered::new(self.rows(index)), now, &command);
+        let rows = Metered::new(self.rows(index));
+        let Executed { reply, changes, events, log_grew } = execute_for(caller, &rows, now, &command);
+        let reads = rows.reads();
+        ensure!(reads <= READS_PER_COMMAND, Promise::Terminates, "{command:?} has read {reads} rows");
         if let Command::Ingest { .. } = command {
             let twin = execute(self.rows(index), now, &command);
             ensure!(twin.changes == changes, Promise::Protocol, "two nodes would differ after {command:?}");

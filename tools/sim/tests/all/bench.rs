@@ -97,6 +97,10 @@ impl Counted {
         Some(self.view().lookup(dir, &name).ok()?.ino)
     }
 
+    pub fn has(&self, path: &str, text: &str) -> bool {
+        self.find(path).is_some_and(|ino| self.view().stat(ino).unwrap().body == Body::File(content(text)))
+    }
+
     /// Makes a call, and seals it.
     pub fn call(&mut self, call: Call) {
         self.run(&Command::Call { uid: 0, call });

@@ -5,6 +5,7 @@ mod appends;
 mod backups;
 mod bench;
 mod bounds;
+mod budgets;
 mod conflicts;
 mod databases;
 mod early;

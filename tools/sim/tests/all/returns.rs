@@ -67,6 +67,14 @@ fn both_change_its_mode_with_each_save() {
 }
 
 #[test]
+fn both_replace_it_by_a_rename() {
+    assert_linear(one_file, |site, is_aboard, n| {
+        site.write("position.new", &format!("{is_aboard} {n}"));
+        site.rename("position.new", "position");
+    });
+}
+
+#[test]
 fn the_office_only_touches_it() {
     assert_linear(one_file, |site, is_aboard, n| match is_aboard {
         true => save(site, is_aboard, n),

@@ -10,7 +10,8 @@
 //! | One in a git directory, a marked folder or a shapefile | Also, once no [lock](locks) would keep a part of it from showing |
 //!
 //! A version is there if it has landed, or a later one has whose entry is admitted too. It is also there if the entry
-//! that deleted it is admitted too, or if it is missing or forgotten. Entries that need each other are admitted together.
+//! that deleted it is admitted too, or if it is missing or forgotten. Entries that need each other are admitted together,
+//! or if they are many, in [`stages`].
 //!
 //! Of a held entry a site shows no version, no move of a file, and no removal. All else applies at once: rights, and what
 //! makes or moves a directory. So does the removal of a directory that a held entry has made in a unit, since a program
@@ -28,6 +29,7 @@ mod lanes;
 mod locks;
 mod report;
 mod search;
+mod stages;
 mod stuck;
 mod watch;
 
@@ -41,14 +43,15 @@ use crate::storage::{Key, Table, decode_row, load};
 use crate::{Admitted, Object, Tree, View};
 pub(crate) use early::Early;
 pub use report::Held;
+use search::Found;
 pub(crate) use stuck::Stuck;
 use watch::{Blocker, Due};
 
 /// This begins the rows of `Table::Locked` that have the held entries.
 const ENTRY_ROW: &[u8] = b"H";
 
-/// So many held entries are looked at in one command, besides those that it has brought. Ticks go on with the rest.
-const LOOKS_PER_COMMAND: usize = 256;
+/// One command looks at held entries with so many steps, besides those that it has brought. Ticks go on with the rest.
+const STEPS_PER_COMMAND: usize = 512;
 
 /// What an operation does that a site may have to put off.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +81,8 @@ struct HeldEntry {
 #[derive(Default)]
 pub(crate) struct Stirred {
     arrived: Vec<EntryRef>,
+    /// What it costs to look at each of those once.
+    arrived_cost: usize,
     /// Objects with a version that may have come to be there.
     pub objects: BTreeSet<ObjectId>,
     /// Held entries of which some bytes have landed.
@@ -157,6 +162,11 @@ impl Step {
 }
 
 impl HeldEntry {
+    /// What a look at it takes from a command's budget.
+    fn cost(&self) -> usize {
+        1 + self.steps.len()
+    }
+
     /// The versions that must be there.
     fn needs(&self) -> BTreeSet<Seen> {
         let steps = Step::lasting(&self.steps);
@@ -269,23 +279,23 @@ impl Tree<'_> {
         self.put_held(&held);
         self.header.totals.held_entries += 1;
         self.touched.stirred.arrived.push(at);
+        self.touched.stirred.arrived_cost += held.cost();
     }
 
     /// Admits what the command has let through, and if it `may_catch_up`, some of what earlier ones had no time for.
     /// Returns the objects whose moves and removals must now be worked out again.
     pub fn admit(&mut self, may_catch_up: bool) -> BTreeSet<ObjectId> {
-        let Stirred { arrived, objects, stocked, .. } = std::mem::take(&mut self.touched.stirred);
+        let Stirred { arrived, arrived_cost, objects, stocked, .. } =
+            std::mem::take(&mut self.touched.stirred);
         let watched =
             self.view().map(&Vec::from_iter(objects), |view, id| view.watchers_of(Blocker::Object(*id)));
         let mut due = VecDeque::from_iter(arrived.iter().copied().map(Due::Entry));
         due.extend(watched.into_iter().flatten());
-        let mut looks = LOOKS_PER_COMMAND + 2 * due.len();
-        while looks > 0
+        let (budget, mut spent) = (STEPS_PER_COMMAND + 2 * (arrived_cost + due.len()), 0);
+        while spent < budget
             && let Some(next) = due.pop_front().or_else(|| may_catch_up.then(|| self.take_overdue())?)
         {
-            let entries = self.entries_of(next, looks, &mut due);
-            looks = looks.saturating_sub(entries.len().max(1));
-            entries.into_iter().for_each(|entry| self.look_at(entry, &mut due));
+            spent += self.entry_of(next, &mut due).map_or(1, |entry| self.look_at(entry, &mut due));
         }
         self.put_off(due);
         self.keep_cuts(&arrived, &stocked);
@@ -308,16 +318,22 @@ impl Tree<'_> {
         std::mem::take(&mut self.touched.stirred.let_through)
     }
 
-    fn look_at(&mut self, at: EntryRef, due: &mut VecDeque<Due>) {
+    /// Returns what that has cost.
+    fn look_at(&mut self, at: EntryRef, due: &mut VecDeque<Due>) -> usize {
         let view = self.view();
-        let Some(mut held) = view.held_entry(at) else { return };
+        let Some(mut held) = view.held_entry(at) else { return 1 };
+        let mut spent = held.cost();
         while held.follows.pop_if(|earlier| !view.is_held(*earlier)).is_some() {}
         // Should the two need each other, the earlier one finds that out.
         let blockers = match held.follows.last() {
             Some(earlier) => vec![Blocker::Entry(*earlier)],
-            None => match view.search(at) {
-                Ok(group) => return group.into_iter().for_each(|held| self.let_through(held, due)),
-                Err(want) => {
+            None => match view.search(at, &mut spent) {
+                Found::Group(group) => {
+                    group.into_iter().for_each(|held| self.let_through(held, due));
+                    return spent;
+                }
+                Found::TooMany(met) => self.begin_stage(&mut held, &met),
+                Found::Lack(want) => {
                     want.stranded.into_iter().for_each(|seen| self.pin(seen, &mut held));
                     let locks = want.locks.into_iter().map(Blocker::Lock);
                     want.objects.into_iter().map(Blocker::Object).chain(locks).collect()
@@ -326,6 +342,7 @@ impl Tree<'_> {
         };
         self.watch(&mut held, blockers);
         self.put_held(&held);
+        spent
     }
 
     fn let_through(&mut self, mut held: HeldEntry, due: &mut VecDeque<Due>) {

@@ -12,6 +12,15 @@ use hawser_rules::Position;
 use super::HeldEntry;
 use crate::{Ino, View};
 
+/// What a search has come to.
+pub(super) enum Found {
+    /// These can be admitted together.
+    Group(Vec<HeldEntry>),
+    Lack(Lack),
+    /// It has given up, after meeting these.
+    TooMany(BTreeSet<EntryRef>),
+}
+
 /// Why an entry cannot be admitted.
 #[derive(Default)]
 pub(super) struct Lack {
@@ -40,8 +49,9 @@ struct Met {
 }
 
 impl View<'_> {
-    /// The entries that can be admitted together with `first`, which is held.
-    pub(super) fn search(&self, first: EntryRef) -> Result<Vec<HeldEntry>, Lack> {
+    /// Finds the entries that can be admitted together with `first`, which is held. Adds those others' steps to `spent`.
+    pub(super) fn search(&self, first: EntryRef, spent: &mut usize) -> Found {
+        let (began, mut limit) = (*spent, None);
         let (mut met, mut lacking, mut locks) =
             (BTreeMap::<EntryRef, Met>::new(), Vec::new(), BTreeSet::new());
         let mut demands = vec![Demand { by: first, version: None, ways: vec![first] }];
@@ -52,7 +62,7 @@ impl View<'_> {
             let Some(way) = demand.ways.pop() else {
                 lacking.extend(demand.version.map(|seen| (demand.by, seen)));
                 if demand.by == first {
-                    return Err(self.lack_of(first, &lacking, locks));
+                    return Found::Lack(self.lack_of(first, &lacking, locks));
                 }
                 let failed = met.get_mut(&demand.by).expect("its demands were made when it was met");
                 failed.held = None;
@@ -64,6 +74,12 @@ impl View<'_> {
                 Some(other) => other.relied_on_by.push(demand),
                 None => {
                     let Some(held) = self.held_entry(way) else { continue };
+                    if way != first {
+                        if *spent - began > *limit.get_or_insert_with(|| self.search_limit(first)) {
+                            return Found::TooMany(met.into_keys().collect());
+                        }
+                        *spent += held.steps.len();
+                    }
                     match self.lock_in_way_of(&held) {
                         Some(lock) => {
                             locks.insert(lock);
@@ -75,7 +91,7 @@ impl View<'_> {
                 }
             }
         }
-        Ok(met.into_values().filter_map(|it| it.held).collect())
+        Found::Group(met.into_values().filter_map(|it| it.held).collect())
     }
 
     /// Those that are likeliest to fail come last.

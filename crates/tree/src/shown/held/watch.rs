@@ -26,6 +26,8 @@ pub(super) enum Blocker {
     Object(ObjectId),
     /// This file is [locked](super::locks).
     Lock(Ino),
+    /// It waits for a [stage](super::stages), until the ticks' clock shows this.
+    Deadline(u64),
 }
 
 /// What is to be looked at.
@@ -43,11 +45,25 @@ impl Blocker {
             Self::Entry(entry) => with_entry(key.bytes(b"e"), entry),
             Self::Object(id) => key.bytes(b"o").version(id.0),
             Self::Lock(ino) => key.bytes(b"l").number(ino.0),
+            Self::Deadline(ms) => deadlines().number(ms),
         }
     }
 }
 
 impl View<'_> {
+    /// Whether ticks will look at some held entries, even if nothing more arrives.
+    pub fn is_admitting(&self) -> bool {
+        self.header.totals.overdue_looks > 0 || self.first_deadline().is_some()
+    }
+
+    /// The earliest, with an entry that watches it.
+    pub(super) fn first_deadline(&self) -> Option<(u64, EntryRef)> {
+        let prefix = (self.header.totals.held_entries > 0).then(deadlines)?;
+        // The first row is the count.
+        let (key, row) = self.rows.scan(Table::Locked, prefix.as_ref(), prefix.as_ref()).nth(1)?;
+        Some((Key::split_number(&key[prefix.as_ref().len()..]).0, decode_row(Table::Locked, &row)))
+    }
+
     pub(super) fn watchers_of(&self, blocker: Blocker) -> Option<Due> {
         self.rows.get(Table::Locked, blocker.key().as_ref()).map(|_| Due::Watchers(blocker, None))
     }
@@ -70,17 +86,17 @@ impl Tree<'_> {
         held.blockers = blockers;
     }
 
-    /// Up to `limit` of the entries that are `next`. The rest stay `due`.
-    pub(super) fn entries_of(&self, next: Due, limit: usize, due: &mut VecDeque<Due>) -> Vec<EntryRef> {
+    /// The first of the entries that are `next`. The rest stay `due`.
+    pub(super) fn entry_of(&self, next: Due, due: &mut VecDeque<Due>) -> Option<EntryRef> {
         let (blocker, last) = match next {
-            Due::Entry(entry) => return vec![entry],
+            Due::Entry(entry) => return Some(entry),
             Due::Watchers(blocker, last) => (blocker, last),
         };
         let from = last.into_iter().fold(blocker.key(), with_entry).successor();
-        let rows = self.rows().scan(Table::Locked, blocker.key().as_ref(), from.as_ref()).take(limit);
-        let entries = Vec::from_iter(rows.map(|(_, row)| decode_row(Table::Locked, &row)));
-        due.extend(entries.get(limit - 1).map(|last| Due::Watchers(blocker, Some(*last))));
-        entries
+        let mut rows = self.rows().scan(Table::Locked, blocker.key().as_ref(), from.as_ref());
+        let entry = decode_row(Table::Locked, &rows.next()?.1);
+        rows.next().inspect(|_| due.push_front(Due::Watchers(blocker, Some(entry))));
+        Some(entry)
     }
 
     /// Leaves `due` to later commands.
@@ -91,8 +107,14 @@ impl Tree<'_> {
         }
     }
 
+    /// What has been put off, or once nothing is, an entry whose deadline has passed.
     pub(super) fn take_overdue(&mut self) -> Option<Due> {
-        self.header.totals.overdue_looks = self.header.totals.overdue_looks.checked_sub(1)?;
+        if self.header.totals.overdue_looks == 0 {
+            let (_, entry) = self.view().first_deadline().filter(|(ms, _)| *ms <= self.header.clock_ms)?;
+            self.give_up_stages(entry);
+            return Some(Due::Entry(entry));
+        }
+        self.header.totals.overdue_looks -= 1;
         let key = overdue_key(self.header.totals.overdue_looks);
         let next = load(self.rows(), Table::Locked, &key);
         self.txn.delete(Table::Locked, key);
@@ -102,6 +124,10 @@ impl Tree<'_> {
     fn count_watchers(&self, blocker: Blocker) -> u64 {
         load(self.rows(), Table::Locked, blocker.key()).unwrap_or(0)
     }
+}
+
+fn deadlines() -> Key {
+    Key::new().bytes(WATCH_ROW).bytes(b"t")
 }
 
 fn with_entry(key: Key, entry: EntryRef) -> Key {
