@@ -138,8 +138,8 @@ fn a_large_group_whose_pinned_version_nobody_has_is_shown_whole_in_the_end() {
     let mut vessel = index_around_parts(1_500);
     vessel.fetch();
     assert!(vessel.view().wants(None).map(|want| want.content).eq([content("first")]));
-    while vessel.view().is_admitting() {
-        assert_eq!(files_in(&vessel, UNIT), 0);
+    for _ in 0..30 {
+        assert!(vessel.view().needs_ticks() && files_in(&vessel, UNIT) == 0);
         vessel.run(&Command::Tick { elapsed_ms: 1_000 });
     }
     assert!(vessel.has("unit.git/index", "last") && files_in(&vessel, UNIT) == 1_501);
