@@ -3,7 +3,9 @@
 mod absence;
 mod appends;
 mod backups;
+mod bench;
 mod bounds;
+mod budgets;
 mod conflicts;
 mod databases;
 mod early;
@@ -26,6 +28,7 @@ mod renames;
 mod renumbering;
 mod reports;
 mod resolving;
+mod returns;
 mod revisions;
 mod saves;
 mod scale;
