@@ -61,10 +61,12 @@ impl Marks {
             (&op.action, step.outcome),
             (_, Outcome::Forked | Outcome::MoveMetMove | Outcome::DeleteMetEdit | Outcome::DeleteMetMove)
                 | (Action::Move { .. } | Action::OnFork(_), Outcome::Applied)
-                | (Action::Replace { .. } | Action::Unread | Action::Reviewed, _)
+                | (Action::Replace { .. }, _)
         );
         let edited = match step.outcome {
             _ if is_aside => 0..0,
+            // A record is of one version, whatever has been saved since.
+            _ if matches!(op.action, Action::Unread | Action::Reviewed) => 0..0,
             Outcome::ChangedLate | Outcome::ForkedFromForgotten => 0..step.branches,
             _ => step.branch..step.branch + 1,
         };
