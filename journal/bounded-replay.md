@@ -30,6 +30,21 @@ A rehearsal never skips. It keeps its progress and throws away its batch's rows,
 A move asks one thing of others: whether its target is inside what it moves. Take the set of the disturbed directories, closed under "was ever the parent of, or the target of a move of", in the old order and the new.
 A walk that enters this set never leaves it. So a directory outside it is met by its own walk before that, or never, and its moves come out as they did.
 
+## Measured
+
+The rows that the vessel reads in `tools/sim/tests/all/returns.rs`, for 200 changes at each site and for 2,000. Now each case grows at most twelve times.
+
+| Before | 200 | 2,000 |
+|---|---|---|
+| Both rewrite a file | 5,123 | 341,460 |
+| And change its mode each time | 11,939 | 938,672 |
+| Both move folders into each other | 39,731 | 2,564,726 |
+
+With 4,000 crossed pairs on a real fleet, the vessel's processor time fell only from 7.9 s to 5.5 s, in one run each on a loaded machine, and shore's is 0.8 s. So that script still fails its comparison of the two.
+Folds are now a few percent of the profile. Aboard, 8,000 folders really move and ashore none does, and about half of the time goes to having the kernel move them (`fs/src/fuse/moves.rs`).
+
+To try the tails harder, 900 seeds ran with one begun at every operation. Folds skipped 723 of them, 603 folded only the directories above, and all equalled the reference.
+
 ## What still takes the product of the two logs
 
 - Commits that really change every tentative version, such as thousands of changes of mode or renames ashore, of a file that only the vessel saves. Each old version keeps its own attributes and parent.

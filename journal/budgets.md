@@ -25,6 +25,23 @@ The limit also bounds the waste. A stage whose old versions take longer than tha
 
 **Cost.** A unit whose files were all saved twice crosses twice, one stage at a time. A busy file crosses once for each 512 saves.
 
+## Measured
+
+The most rows that one command reads, in `tools/sim/tests/all/budgets.rs`. Now no case grows by over a quarter from 1,500 files to 6,000.
+
+| Before | 1,500 files | 6,000 |
+|---|---|---|
+| A unit behind one late file | 9,162 | 36,345 |
+| An index around its parts | 9,167 | 36,350 |
+| All files saved twice | 14,396 | 55,034 |
+| One busy file | 4,774 | 18,274 |
+| A replaced folder | 7,531 | 30,031 |
+
+The longest save in the scripts of `tools/bench/stalls`: one run each, in the dev profile, with the whole fleet on two cores of a machine whose load was 250.
+It was 225 ms beside a unit of 100,000 files, 434 ms behind the large file, and 187 ms beside the rename over 30,000. A million files were not tried.
+
+Every command of a seed may read 4,096 rows. The most in 900 seeds was 807.
+
 ## A wrong guess
 
 We took the test in which both sites replace a file by renames for one of replay, since it was quadratic too. The rows went to the search, which walked the whole chain of held entries after each batch. The same limit ends that.
@@ -33,6 +50,7 @@ We took the test in which both sites replace a file by renames for one of replay
 
 - A group whose superseded versions do not come within 30 s, and any group below level 6.
 - The removal of a directory lists each held entry that has changed a name directly in it.
+- A tick seals all the drafts that are due: 4,688 rows for 260 of them.
 - A file's lasting records are in its one row.
 - A busy unit whose pinned version nobody has still stands until its writer pauses. Moving its cut on after a while would mend that, but on a link that is merely slow each new cut queues one more old state. It needs the puller's word that a version has no source.
 - A node that is sent all of the metadata answers no call meanwhile. That is no command, and nothing was tried.

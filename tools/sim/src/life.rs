@@ -12,6 +12,9 @@ use crate::{Checked, Promise, World};
 /// Most seeds take less than a second, and the longest some tens. Time spent waiting for a processor does not count.
 pub const TIME_LIMIT: Duration = Duration::from_secs(120);
 
+/// The budget of any command in a history, which has a handful of files.
+const READS_PER_COMMAND: u64 = 4_096;
+
 static FREE_CORES: LazyLock<Mutex<usize>> =
     LazyLock::new(|| thread::available_parallelism().map_or(1, usize::from).into());
 static CORE_FREED: Condvar = Condvar::new();
@@ -69,6 +72,7 @@ pub fn live(
     let life = thread::Builder::new().name(name).spawn(move || {
         _ = ended.send(fs::read_link("/proc/thread-self").unwrap_or_default());
         let mut world = World::new(setup)?;
+        world.reads_per_command = READS_PER_COMMAND;
         while let Some(step) = next(&world) {
             _ = begin.send(step.clone());
             world.step(&step)?;

@@ -47,6 +47,8 @@ pub struct World {
     elapsed: Duration,
     /// Makes every reading of a wall clock differ.
     commands: u32,
+    /// How many rows any command may read.
+    pub(crate) reads_per_command: u64,
     archive: Archive,
     ledger: Ledger,
     overwrites: Overwrites,
@@ -75,6 +77,7 @@ impl World {
             lanes: BTreeMap::new(),
             elapsed: Duration::ZERO,
             commands: 0,
+            reads_per_command: u64::MAX,
             archive: Archive::default(),
             ledger: Ledger::default(),
             overwrites: Overwrites::default(),

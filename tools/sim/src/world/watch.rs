@@ -17,9 +17,6 @@ use crate::history::{SiteIndex, User};
 use crate::metered::Metered;
 use crate::shown::Tree;
 
-/// The budget of any command in a seed.
-const READS_PER_COMMAND: u64 = 4_096;
-
 impl World {
     pub(super) fn execute(&mut self, index: SiteIndex, command: Command) -> Checked<Result<Reply, Refusal>> {
         let node = if let Command::Call { uid, .. } = command { Some(node_of(uid)) } else { None };
@@ -45,7 +42,7 @@ impl World {
         let rows = Metered::new(self.rows(index));
         let Executed { reply, changes, events, log_grew } = execute_for(caller, &rows, now, &command);
         let reads = rows.reads();
-        ensure!(reads <= READS_PER_COMMAND, Promise::Terminates, "{command:?} has read {reads} rows");
+        ensure!(reads <= self.reads_per_command, Promise::Terminates, "{command:?} has read {reads} rows");
         if let Command::Ingest { .. } = command {
             let twin = execute(self.rows(index), now, &command);
             ensure!(twin.changes == changes, Promise::Protocol, "two nodes would differ after {command:?}");
