@@ -24,7 +24,7 @@ impl Kept {
     }
 
     /// It equals a search of the `rows` after that command.
-    pub fn is_true_of(self, rows: &dyn Rows) -> Checked {
+    pub fn compare_with(self, rows: &dyn Rows) -> Checked {
         let (view, list) = (View::new(rows), refreshed(self.0, rows).within(&View::new(rows), &[]));
         let kept = Vec::from_iter(list.iter().map(|it| (it.id(), it.author(), it.conflict(&view))));
         let found = view.conflicts().into_iter();

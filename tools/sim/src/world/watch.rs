@@ -121,7 +121,7 @@ impl World {
         {
             self.archive.adopt(&mut self.sites[index].disk.held, chain)?;
         }
-        kept.map_or(Ok(()), |kept| kept.is_true_of(self.rows(index)))?;
+        kept.map_or(Ok(()), |kept| kept.compare_with(self.rows(index)))?;
         if idle && events.is_empty() {
             return Ok(reply);
         }
