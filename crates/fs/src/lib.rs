@@ -25,7 +25,7 @@ mod recent;
 mod samba;
 mod sqlite;
 
-pub use annex::{Errand, Steward, UnreadFile};
+pub use annex::{Errand, Steward, UnreadEntry, UnreadFile};
 pub use attributes::opening_up::{AskNeighbours, ToSave};
 pub use attributes::{Metadata, STATE_XATTR, SetMetadata};
 pub use error::{Errno, Result};

@@ -2,13 +2,13 @@
 //!
 //! That text is for people who have only the share. Like the command line, it names only what its reader could find by listing.
 
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 
 use hawser_content::Pin;
-use hawser_fs::{Errand, Steward, UnreadFile};
-use hawser_model::{Content, Name};
+use hawser_fs::{Errand, Steward, UnreadEntry};
+use hawser_model::{Content, Kind, Name};
 use hawser_tree::{Ino, View};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::block_in_place;
 
 use crate::access::Caller;
@@ -19,15 +19,45 @@ use crate::who::{Who, site_name};
 
 const LINES_A_SECTION: usize = 500;
 
-pub(crate) struct AnnexSteward(pub(crate) Weak<Node>);
+/// So many reports of a kind are made at once. Further readers wait, and take no thread or memory meanwhile.
+const AT_ONCE: usize = 8;
+
+pub(crate) struct AnnexSteward {
+    node: Weak<Node>,
+    statuses: Arc<Semaphore>,
+    listings: Arc<Semaphore>,
+    lookups: Arc<Semaphore>,
+}
 
 impl AnnexSteward {
-    /// On a task of its own, so that none of it runs on a thread that serves the mount.
-    fn run<T: Send + 'static, F>(&self, work: impl FnOnce(std::sync::Arc<Node>) -> F) -> Errand<T>
+    pub fn new(node: &Arc<Node>) -> Self {
+        let [statuses, listings, lookups] = [(); 3].map(|()| Arc::new(Semaphore::new(AT_ONCE)));
+        Self { node: Arc::downgrade(node), statuses, listings, lookups }
+    }
+
+    /// The turn begins once the site has answered, so that without a majority all readers are refused together.
+    fn run_in_turn<T: Send + 'static, F>(
+        &self,
+        turns: &Arc<Semaphore>,
+        work: impl FnOnce(Arc<Node>) -> F + Send + 'static,
+    ) -> Errand<T>
     where
         F: Future<Output = Result<T, String>> + Send + 'static,
     {
-        let mut task = tokio::task::JoinSet::from_iter(self.0.upgrade().map(work));
+        let turns = turns.clone();
+        self.run(|node| async move {
+            node.fresh().await?;
+            let _turn = turns.acquire().await;
+            work(node).await
+        })
+    }
+
+    /// On a task of its own, so that none of it runs on a thread that serves the mount.
+    fn run<T: Send + 'static, F>(&self, work: impl FnOnce(Arc<Node>) -> F) -> Errand<T>
+    where
+        F: Future<Output = Result<T, String>> + Send + 'static,
+    {
+        let mut task = tokio::task::JoinSet::from_iter(self.node.upgrade().map(work));
         Box::pin(async move { task.join_next().await.and_then(Result::ok).ok_or("the node is stopping")? })
     }
 }
@@ -40,11 +70,18 @@ impl Steward for AnnexSteward {
     }
 
     fn status(&self, uid: u32, groups: Vec<u32>) -> Errand<String> {
-        self.run(|node| async move { node.status_text(&Caller { uid, groups }).await })
+        let caller = Caller { uid, groups };
+        self.run_in_turn(&self.statuses, |node| async move { node.status_text(&caller).await })
     }
 
-    fn unread(&self, uid: u32, groups: Vec<u32>) -> Errand<Vec<UnreadFile>> {
-        self.run(|node| async move { node.unread_files(&Caller { uid, groups }).await })
+    fn unread_names(&self, uid: u32, groups: Vec<u32>, folder: Vec<Name>) -> Errand<Vec<(Name, Kind)>> {
+        let caller = Caller { uid, groups };
+        self.run_in_turn(&self.listings, |node| async move { node.unread_names(&caller, &folder).await })
+    }
+
+    fn unread_entry(&self, uid: u32, groups: Vec<u32>, path: Vec<Name>) -> Errand<Option<UnreadEntry>> {
+        let caller = Caller { uid, groups };
+        self.run_in_turn(&self.lookups, |node| async move { node.unread_entry(&caller, &path).await })
     }
 }
 

@@ -44,21 +44,30 @@ pub(crate) struct OldFile {
 impl Spot {
     /// The root, and each step of `path`.
     pub fn trail(caller: &Caller, view: &View, path: &[Name]) -> Result<Vec<Self>, PathError> {
-        let mut trail = vec![Self::new(caller, view, Some(view.stat(Ino::ROOT)?), Vec::new())];
+        let mut trail = vec![Self::root(caller, view)?];
         for name in path {
-            let dir = &trail[trail.len() - 1];
-            if dir.shown_dir().is_some_and(|dir| !caller.may_search(&dir.attrs)) {
-                return Err(PathError::Denied);
-            }
-            let shown = dir.shown_dir().and_then(|dir| view.lookup(dir.ino, name).ok());
-            let deleted = dir.dirs.iter().flat_map(|dir| view.restorable(*dir, Some(name))).collect();
-            let spot = Self::new(caller, view, shown, deleted);
-            if spot.shown.is_none() && spot.deleted.is_empty() {
-                return Err(CallError::NotFound.into());
-            }
-            trail.push(spot);
+            trail.push(trail[trail.len() - 1].step(caller, view, name)?);
         }
         Ok(trail)
+    }
+
+    pub fn root(caller: &Caller, view: &View) -> Result<Self, PathError> {
+        Ok(Self::new(caller, view, Some(view.stat(Ino::ROOT)?), Vec::new()))
+    }
+
+    /// To a name in the directories here.
+    pub fn step(&self, caller: &Caller, view: &View, name: &Name) -> Result<Self, PathError> {
+        if self.shown_dir().is_some_and(|dir| !caller.may_search(&dir.attrs)) {
+            return Err(PathError::Denied);
+        }
+        let shown = self.shown_dir().and_then(|dir| view.lookup(dir.ino, name).ok());
+        let deleted = self.dirs.iter().flat_map(|dir| view.restorable(*dir, Some(name))).collect();
+        let spot = Self::new(caller, view, shown, deleted);
+        if spot.shown.is_none() && spot.deleted.is_empty() {
+            Err(CallError::NotFound.into())
+        } else {
+            Ok(spot)
+        }
     }
 
     pub fn new(caller: &Caller, view: &View, shown: Option<Item>, mut deleted: Vec<Remains>) -> Self {

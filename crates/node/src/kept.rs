@@ -57,24 +57,36 @@ impl<T: Refresh> Kept<T> {
         (rows, changed.iter().map(|keys| keys.size()).sum())
     }
 
-    fn work_until(&self, end: Instant) {
-        let Some(mut value) = self.value.try_lock() else { return };
-        let (rows, changed_bytes) = self.hear(&mut value);
-        while changed_bytes < CALM_BYTES && Instant::now() < end && !value.step(&rows) {}
+    /// `None` if it has met a bug. That must not stop a node of which nothing was asked, at every start.
+    fn work_until(&self, end: Instant) -> Option<()> {
+        let Some(mut value) = self.value.try_lock() else { return Some(()) };
+        let work = || {
+            let (rows, changed_bytes) = self.hear(&mut value);
+            while changed_bytes < CALM_BYTES && Instant::now() < end && !value.step(&rows) {}
+        };
+        let outcome = hawser_contain::catch(work);
+        if outcome.is_none() {
+            *value = (self.new)();
+        }
+        outcome
     }
 }
 
 impl Node {
-    /// Never returns.
     pub(crate) async fn keep_ahead(self: Arc<Self>) {
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
             let (node, end) = (self.clone(), Instant::now() + WORK_AHEAD);
-            blocking(move || {
-                node.conflicts.work_until(end);
-                node.unread_count.work_until(end);
-            })
-            .await;
+            let work = move || {
+                node.conflicts.work_until(end)?;
+                node.unread_count.work_until(end)?;
+                node.unread.work_until(end)
+            };
+            if blocking(work).await.is_none() {
+                return tracing::error!(
+                    "preparing reports has met a bug, so each is now made when it is asked for"
+                );
+            }
         }
     }
 }

@@ -67,6 +67,7 @@ pub(crate) struct Node {
     pub(crate) console: Option<Arc<Console>>,
     pub(crate) backups: crate::backups::Backups,
     pub(crate) conflicts: Kept<hawser_tree::KeptConflicts>,
+    pub(crate) unread: Kept<hawser_tree::KeptUnread>,
     pub(crate) unread_count: Kept<hawser_tree::UnreadCount>,
     pub(crate) listed_conflicts: crate::conflicts::Listed,
     pub(crate) summaries: crate::summaries::Summaries,
@@ -227,6 +228,7 @@ impl Node {
             identity,
             wan: Wan::new(site.clone(), net.clone(), config),
             conflicts: Kept::new(&site, Default::default),
+            unread: Kept::new(&site, || hawser_tree::KeptUnread::new(crate::unread::file_records)),
             unread_count: Kept::new(&site, Default::default),
             site,
             net: net.clone(),
@@ -306,7 +308,7 @@ impl Node {
             let departures = self.site.departures();
             let (heard, farewells) = mpsc::unbounded_channel();
             self.answer_neighbours(mounted.file_system(), heard);
-            mounted.file_system().set_steward(Box::new(crate::annex::AnnexSteward(Arc::downgrade(self))));
+            mounted.file_system().set_steward(Box::new(crate::annex::AnnexSteward::new(self)));
             self.check_if_copied(home).await;
             self.start_work(home, tasks);
             tracing::info!(mount = %mountpoint.display(), "serving");

@@ -49,7 +49,12 @@ pub(crate) fn site_name(view: &View, site: SiteId) -> String {
 
 /// Eight digits that stand for `what`, for a person to type.
 pub(crate) fn short_id(what: &impl serde::Serialize) -> String {
-    format!("{:08x}", digest(what) >> 32)
+    format!("{:08x}", short_number(what))
+}
+
+/// The number that those spell.
+pub(crate) fn short_number(what: &impl serde::Serialize) -> u32 {
+    (digest(what) >> 32) as u32
 }
 
 /// A number that stands for `what`.

@@ -31,7 +31,8 @@ pub use hawser_rules::{
 pub use header::{Digest, Totals};
 pub use history::{MAX_VERSIONS, PastVersion, Reader, Remains, Standing, is_fleeting};
 pub use kept::{
-    ChangedKeys, ConflictFolder, ConflictList, KeptConflict, KeptConflicts, Refresh, UnreadCount,
+    ChangedKeys, ConflictFolder, ConflictList, Filer, Filing, KeptConflict, KeptConflicts, KeptRecord,
+    KeptUnread, Refresh, UnreadClass, UnreadCount, UnreadInFolder,
 };
 pub use levels::level;
 pub use local::call::{

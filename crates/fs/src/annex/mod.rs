@@ -23,8 +23,7 @@ use tokio::sync::OnceCell;
 use self::inodes::{Exhibit, Inodes, NUMBERS};
 use self::past::Past;
 use self::reports::Reports;
-pub use self::unread::UnreadFile;
-use self::unread::UnreadTree;
+pub use self::unread::{UnreadEntry, UnreadFile};
 use crate::attributes::{length_of, xattr_names_of};
 use crate::callers::process::groups_of;
 use crate::error::{Cause, broken};
@@ -46,8 +45,10 @@ pub trait Steward: Send + Sync {
     fn recall(&self, content: Content) -> Errand<hawser_content::Pin>;
     /// The text of `status.txt` for a user who is in these groups.
     fn status(&self, uid: u32, groups: Vec<u32>) -> Errand<String>;
-    /// What such a user has in `unread`.
-    fn unread(&self, uid: u32, groups: Vec<u32>) -> Errand<Vec<UnreadFile>>;
+    /// What such a user has in a folder of `unread`.
+    fn unread_names(&self, uid: u32, groups: Vec<u32>, folder: Vec<Name>) -> Errand<Vec<(Name, Kind)>>;
+    /// What they have at a path there.
+    fn unread_entry(&self, uid: u32, groups: Vec<u32>, path: Vec<Name>) -> Errand<Option<UnreadEntry>>;
 }
 
 pub(crate) struct Annex {
@@ -56,7 +57,6 @@ pub(crate) struct Annex {
     inodes: Mutex<Inodes>,
     handles: Handles<Opened>,
     statuses: Reports<u32, Exhibit>,
-    unread: Reports<(u32, Vec<u32>), UnreadTree>,
 }
 
 pub(crate) enum Opened {
@@ -97,7 +97,6 @@ impl Annex {
             inodes: Mutex::default(),
             handles: Handles::new(),
             statuses: Reports::new(),
-            unread: Reports::new(),
         }
     }
 
@@ -115,7 +114,13 @@ impl Annex {
             Exhibit::Top if self.is_same(name, TIMES) => Ok(Exhibit::Times.into()),
             Exhibit::Top if self.is_same(name, STATUS) => self.status(caller).await,
             Exhibit::Top if self.is_same(name, UNREAD) => Ok(Exhibit::UnreadFolder(Vec::new()).into()),
-            Exhibit::UnreadFolder(path) => self.unread(caller).await?.lookup(path, name).ok_or(Errno::NOENT),
+            Exhibit::UnreadFolder(path) => {
+                let name = Name::new(name).map_err(|_| Errno::NOENT)?;
+                Ok(match self.unread(caller, [&path[..], &[name]].concat()).await? {
+                    UnreadEntry::Folder(path) => Exhibit::UnreadFolder(path).into(),
+                    UnreadEntry::File(file) => Exhibit::UnreadFile(caller.uid, file.into()).into(),
+                })
+            }
             Exhibit::Times => Ok(self.past.root(caller, name).await?.into()),
             Exhibit::Former(second, dir) => Ok(self.past.lookup(caller, *second, dir, name).await?.into()),
             Exhibit::Top | Exhibit::Status { .. } | Exhibit::UnreadFile(..) => Err(Errno::NOENT),
@@ -130,13 +135,9 @@ impl Annex {
         self.statuses.get(caller.uid, make).await
     }
 
-    async fn unread(&self, caller: Caller) -> Result<Arc<UnreadTree>> {
-        let groups = all_groups(caller);
-        let make = async {
-            let files = self.steward()?.unread(caller.uid, groups.clone()).await.map_err(broken)?;
-            Ok(UnreadTree::new(self.rules(), caller.uid, files))
-        };
-        self.unread.get((caller.uid, groups.clone()), make).await
+    async fn unread(&self, caller: Caller, path: Vec<Name>) -> Result<UnreadEntry> {
+        let entry = self.steward()?.unread_entry(caller.uid, all_groups(caller), path);
+        entry.await.map_err(broken)?.ok_or(Errno::NOENT)
     }
 
     /// Whether the directories in `dir` are the same for everybody, and open to them.
@@ -160,11 +161,15 @@ impl Annex {
                 (STATUS.into(), Kind::File),
                 (UNREAD.into(), Kind::Directory),
             ]),
-            Exhibit::UnreadFolder(path) => Opened::Names(self.unread(caller).await?.list(path)),
-            Exhibit::UnreadFile(_, file) if self.unread(caller).await?.has(file) => {
-                Opened::Version(file.content, OnceCell::new())
+            Exhibit::UnreadFolder(path) => {
+                let names = self.steward()?.unread_names(caller.uid, all_groups(caller), path.clone());
+                let names = names.await.map_err(broken)?.into_iter();
+                Opened::Names(names.map(|(name, kind)| (name.as_bytes().to_vec(), kind)).collect())
             }
-            Exhibit::UnreadFile(..) => return Err(Errno::NOENT),
+            Exhibit::UnreadFile(_, file) => match self.unread(caller, file.path.clone()).await? {
+                UnreadEntry::File(now) if now == **file => Opened::Version(file.content, OnceCell::new()),
+                _ => return Err(Errno::NOENT),
+            },
             Exhibit::Times => Opened::Names(self.past.times(caller).await),
             Exhibit::Status { text, .. } => Opened::Text(text.clone()),
             Exhibit::Former(second, former) => match former.version.body {

@@ -58,6 +58,8 @@ pub struct PastVersion {
     pub version: Version,
     /// The last attributes that it had.
     pub attrs: Attrs,
+    /// The directory that it was last in.
+    pub parent: ObjectId,
     /// Whoever asked may have its bytes.
     pub is_readable: bool,
     /// What has become of it.
@@ -171,6 +173,7 @@ impl View<'_> {
     ///
     /// A reader is told only of versions that they own, or could read
     /// in the directory that they were in. What was closed to them later hides all that came before it too.
+    /// Whatever that depends on must also be a part of each record's [class](crate::Filing::class).
     pub fn versions(&self, seen: Seen, reader: Reader) -> impl Iterator<Item = PastVersion> {
         let earlier =
             std::iter::successors(self.renamed_from(seen.object), |it| self.renamed_from(it.object));
@@ -197,7 +200,13 @@ impl View<'_> {
                 let is_readable =
                     is_readable && self.was_within_reach(&old.version, &attrs, directory, reader);
                 let is_told = is_reachable && (is_owner || read_all_since);
-                is_told.then_some(PastVersion { version: old.version, attrs, is_readable, standing })
+                is_told.then_some(PastVersion {
+                    parent: old.parent,
+                    version: old.version,
+                    attrs,
+                    is_readable,
+                    standing,
+                })
             },
         )
     }

@@ -215,7 +215,6 @@ impl ConflictFolder {
         Self { dir, path, rights, count: 0, entries: BTreeSet::new() }
     }
 
-    /// It uses no `stat`, which would outdate the page whenever a listing above it changes.
     fn of(view: &View, dir: Ino) -> Self {
         let rights_of = |dir| {
             let mut attrs = view.thing(dir).expect("a conflict's directory is shown").attrs();

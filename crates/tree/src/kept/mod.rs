@@ -6,10 +6,12 @@
 mod conflicts;
 mod pages;
 mod reads;
+mod unread;
 mod unread_count;
 
 pub use conflicts::{ConflictFolder, ConflictList, KeptConflict, KeptConflicts};
 pub use reads::ChangedKeys;
+pub use unread::{Filer, Filing, KeptRecord, KeptUnread, UnreadClass, UnreadInFolder};
 pub use unread_count::UnreadCount;
 
 use crate::storage::Rows;

@@ -89,7 +89,10 @@ impl<'a> Watched<'a> {
 
     fn note(&self, table: Table, key: &[u8]) {
         assert!(!UNWATCHED.contains(&table), "nothing that is kept may depend on {table:?}");
-        self.reads.lock().marks.push(mark(watched_as(table), key));
+        // Every `stat` of a directory reads when its listing changed, and no such time is kept.
+        if table != Table::Listed {
+            self.reads.lock().marks.push(mark(watched_as(table), key));
+        }
     }
 }
 
