@@ -147,7 +147,8 @@ fn a_conflict_is_found_by_path_or_id_and_a_page_is_listed_without_a_search() {
     for list in by_paths.iter().chain([&by_id]) {
         assert_eq!(Vec::from_iter(list.iter().map(|it| it.conflict(&view))), std::slice::from_ref(conflict));
     }
-    assert_eq!(node.kept.within(&view, &[]).iter().take(500).map(|it| it.conflict(&view)).count(), 500);
+    let page = Vec::from_iter(node.kept.within(&view, &[]).iter().take(500).map(|it| it.conflict(&view)));
+    assert_eq!(page.len(), 500);
     assert!(rows.reads() < 200);
 }
 
