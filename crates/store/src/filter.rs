@@ -23,12 +23,13 @@ pub(crate) struct Filter {
 }
 
 impl Filter {
-    pub fn load(rows: &Keyspace) -> fjall::Result<Self> {
-        let filter = Self { words: (0..WORDS).map(|_| 0.into()).collect(), hasher: RandomState::default() };
-        for row in rows.prefix([TABLE]) {
-            filter.add(&row.key()?);
-        }
-        Ok(filter)
+    pub fn new() -> Self {
+        Self { words: (0..WORDS).map(|_| 0.into()).collect(), hasher: RandomState::default() }
+    }
+
+    /// Adds the rows that are there already. It must come before the first snapshot.
+    pub fn fill(&self, rows: &Keyspace) -> fjall::Result<()> {
+        rows.prefix([TABLE]).try_for_each(|row| row.key().map(|key| self.add(&key)))
     }
 
     /// Takes any row's full key. The commit that follows makes this known to the row's readers.

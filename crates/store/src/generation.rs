@@ -115,7 +115,7 @@ impl Generation {
                 .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
         })?;
         let home = Home { dir: dir.to_owned(), path, retired: AtomicBool::new(false) };
-        let (hot, filter) = (Hot::new(), Filter::load(&rows)?);
+        let (hot, filter) = (Hot::new(), Filter::new());
         Ok(Self { number, _undertaker: Undertaker::start(&rows)?, rows, database, hot, filter, home })
     }
 

@@ -46,7 +46,9 @@ pub(crate) struct Resident(imbl::OrdMap<Arc<[u8]>, Arc<[u8]>>);
 impl Resident {
     const TABLES: [Table; 5] = [Table::Meta, Table::Origins, Table::Drafts, Table::Due, Table::Vacancies];
 
+    /// Also fills the generation's filter, since no snapshot can be taken without both.
     pub fn load(generation: &Generation) -> fjall::Result<Self> {
+        generation.filter.fill(&generation.rows)?;
         let mut resident = Self::default();
         for row in Self::TABLES.iter().flat_map(|&table| generation.rows.prefix([table as u8])) {
             let (key, value) = row.into_inner()?;
