@@ -2,8 +2,9 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (13)
+## Tried, and still open (14)
 
+- [crossed-folder-moves-make-return-quadratic](crossed-folder-moves-make-return-quadratic.md): Crossed moves of folders made a return quadratic
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
 - [first-save-through-duplicate-loses-its-name](first-save-through-duplicate-loses-its-name.md): After a crash, a program's first save through a duplicate is a copy, and the older version has the name
 - [full-lone-node-refuses-a-logs-rotation](full-lone-node-refuses-a-logs-rotation.md): On a lone node's full disk, rotating an open log fails
@@ -18,10 +19,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 
-## Open, and not reached (102)
+## Open, and not reached (84)
 
 - [adopting-site-calls-old-commits-tentative](adopting-site-calls-old-commits-tentative.md): After a takeover, a site called old commits `tentative` for a while
-- [backup-is-closed-again-by-later-rename](backup-is-closed-again-by-later-rename.md): A backup that its owner has opened is closed again
 - [bind-mount-hides-lost-locks-after-restart](bind-mount-hides-lost-locks-after-restart.md): Bind mount hides lost locks after restart
 - [budget-keeps-save-from-capped-office](budget-keeps-save-from-capped-office.md): While the primary is away, a capped office may not ask for the save of a vessel that has a budget
 - [busy-folder-queues-opens-and-moves](busy-folder-queues-opens-and-moves.md): A busy folder holds up the moves of users who never touch it
@@ -34,23 +34,18 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [crash-undoes-rename-of-growing-file](crash-undoes-rename-of-growing-file.md): Crash undoes rename of growing file
 - [crashs-copy-fails-every-backup-restore](crashs-copy-fails-every-backup-restore.md): Crashs copy fails every backup restore
 - [dead-waiter-splits-lock](dead-waiter-splits-lock.md): Dead waiter splits lock
-- [delete-drops-another-sites-attribute](delete-drops-another-sites-attribute.md): Delete drops another sites attribute
-- [delete-drops-another-sites-stream](delete-drops-another-sites-stream.md): Delete drops another sites stream
 - [delete-hangs-behind-fsync-that-waits-for-room](delete-hangs-behind-fsync-that-waits-for-room.md): Delete hangs behind fsync that waits for room
 - [deleted-unsaved-file-is-restored-empty](deleted-unsaved-file-is-restored-empty.md): A file that is deleted before its first save is restored empty
 - [destructions-command-leaves-ransomwares-names](destructions-command-leaves-ransomwares-names.md): Destructions command leaves ransomwares names
 - [escaped-file-opens-on-another-node](escaped-file-opens-on-another-node.md): A file that has left a closed folder can be opened on another node
 - [far-chmod-refuses-owners-nfs-save](far-chmod-refuses-owners-nfs-save.md): Another site's chmod refuses the owner's save through NFS
 - [fast-clock-spoils-destructions-command](fast-clock-spoils-destructions-command.md): Fast clock spoils destructions command
-- [file-named-journal-is-overwritten-without-record](file-named-journal-is-overwritten-without-record.md): File named journal is overwritten without record
 - [first-node-hangs-before-it-mounts](first-node-hangs-before-it-mounts.md): A new site's first node hung before it had mounted
 - [folder-closed-above-open-file-guards-nothing](folder-closed-above-open-file-guards-nothing.md): Closing a folder does not guard a file that is already open in it
 - [folder-moved-into-unit-falls-behind](folder-moved-into-unit-falls-behind.md): Folder moved into unit falls behind
 - [full-bucket-is-never-freed](full-bucket-is-never-freed.md): Full bucket is never freed
 - [gate-that-is-killed-with-its-watchdog-never-ends](gate-that-is-killed-with-its-watchdog-never-ends.md): A gate that is killed with its node and its watchdog can never end
-- [installing-the-release-shuts-out-samba-clients](installing-the-release-shuts-out-samba-clients.md): Installing the release shuts out Samba's clients
 - [installing-the-release-stops-backups](installing-the-release-stops-backups.md): Installing the release stops backups
-- [kept-side-is-overwritten-without-record](kept-side-is-overwritten-without-record.md): Kept side is overwritten without record
 - [killed-sites-backup-rename-empties-name](killed-sites-backup-rename-empties-name.md): A document's name is empty for a moment at other sites, after its writer's site was killed
 - [libreoffice-cannot-open-guarded-file](libreoffice-cannot-open-guarded-file.md): Libreoffice cannot open guarded file
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
@@ -59,33 +54,24 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [locked-save-leaves-copy-of-one-part](locked-save-leaves-copy-of-one-part.md): A save under a lock leaves a copy of one part of a shapefile
 - [lost-marker-stops-all-reads](lost-marker-stops-all-reads.md): Lost marker stops all reads
 - [many-revisions-leave-neither-version](many-revisions-leave-neither-version.md): Many revisions leave neither version
-- [mapped-reader-slows-every-save](mapped-reader-slows-every-save.md): One reader of a large mapping slows every save at the site
 - [merged-folder-is-two-units](merged-folder-is-two-units.md): Merged folder is two units
 - [mirror-breaks-git-repository](mirror-breaks-git-repository.md): Mirror breaks git repository
-- [mirror-empties-moved-folder-that-has-a-note](mirror-empties-moved-folder-that-has-a-note.md): A mirror empties a moved folder if anything is left in it at the source
-- [mirror-takes-files-out-of-moved-folder](mirror-takes-files-out-of-moved-folder.md): A mirror takes the files out of a folder that was moved in the tree
 - [moved-folder-comes-back-empty](moved-folder-comes-back-empty.md): Moved folder comes back empty
 - [new-leaders-at-both-ends-never-link](new-leaders-at-both-ends-never-link.md): Two sites never link if each is led by a node that the other has not heard of
 - [nfs-change-of-case-is-skipped](nfs-change-of-case-is-skipped.md): Nfs change of case is skipped
 - [nfs-listing-of-busy-folder-fails](nfs-listing-of-busy-folder-fails.md): Through NFS, listing a folder failed if a file in it was deleted meanwhile
 - [nfs-listing-skips-and-repeats-names](nfs-listing-skips-and-repeats-names.md): Through NFS, the listing of a busy folder left names out and repeated others
 - [nodes-of-two-releases-disagree-on-a-name](nodes-of-two-releases-disagree-on-a-name.md): Nodes of two releases disagree on a name
-- [old-layer-is-overwritten-without-record](old-layer-is-overwritten-without-record.md): Old layer is overwritten without record
 - [one-lost-nfs-lock-stops-all-workstations](one-lost-nfs-lock-stops-all-workstations.md): One workstation's lost NFS lock makes every workstation's changes fail
-- [one-misread-condemns-lone-node](one-misread-condemns-lone-node.md): One misread condemns lone node
-- [open-drawing-replaces-old-servers-edit](open-drawing-replaces-old-servers-edit.md): Open drawing replaces old servers edit
 - [other-nodes-reader-follows-file-into-closed-folder](other-nodes-reader-follows-file-into-closed-folder.md): A reader on another node follows a file back into its closed folder
 - [parallel-copies-stall-others-reads](parallel-copies-stall-others-reads.md): Many large copies at once stall other users' reads
 - [pause-gives-name-to-lock-losers-half](pause-gives-name-to-lock-losers-half.md): Pause gives name to lock losers half
 - [paused-nodes-overwritten-stream-is-opened-up](paused-nodes-overwritten-stream-is-opened-up.md): A stream that a paused node's client is overwriting is opened up with its file
-- [power-cut-gives-inode-number-to-another-file](power-cut-gives-inode-number-to-another-file.md): Power cut gives inode number to another file
-- [published-backup-is-closed-by-an-edit](published-backup-is-closed-by-an-edit.md): A file that was handed out under a backup's name is closed
 - [quota-query-drops-all-open-files](quota-query-drops-all-open-files.md): Quota query drops all open files
 - [recovered-node-reports-damaged-history](recovered-node-reports-damaged-history.md): A node that has outlived its majority raises `damaged-history`
 - [recycle-bin-keeps-nothing](recycle-bin-keeps-nothing.md): Recycle bin keeps nothing
 - [rename-brings-settled-copy-back](rename-brings-settled-copy-back.md): Rename brings settled copy back
 - [rename-keeps-escaped-file-in-the-open](rename-keeps-escaped-file-in-the-open.md): A rename keeps a file in the open that has left a closed folder
-- [rename-to-old-exposes-file-that-was-moved-and-deleted](rename-to-old-exposes-file-that-was-moved-and-deleted.md): A rename to a backup's name exposes a file that was put away and deleted
 - [renamed-database-leaves-its-log-behind](renamed-database-leaves-its-log-behind.md): A database that another site renames is parted from the log that was copied in with it
 - [renaming-original-takes-copys-commit-back](renaming-original-takes-copys-commit-back.md): Renaming original takes copys commit back
 - [restart-forgets-daemons-description-lock](restart-forgets-daemons-description-lock.md): Restart forgets daemons description lock
@@ -93,13 +79,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restart-forgets-exclusive-lock-file](restart-forgets-exclusive-lock-file.md): Restart forgets exclusive lock file
 - [restored-database-lacks-its-copied-log](restored-database-lacks-its-copied-log.md): A database that is restored by name lacks the log that was copied in with it
 - [restored-site-brings-old-name-back](restored-site-brings-old-name-back.md): A site that was restored while cut off brought an old name back
-- [restored-work-is-overwritten-without-record](restored-work-is-overwritten-without-record.md): Restored work is overwritten without record
 - [return-fills-disk-and-refuses-saves](return-fills-disk-and-refuses-saves.md): Return fills disk and refuses saves
 - [rotten-old-version-keeps-node-from-being-replaced](rotten-old-version-keeps-node-from-being-replaced.md): Rotten old version keeps node from being replaced
 - [samba-dead-overwriter-undoes-later-save](samba-dead-overwriter-undoes-later-save.md): Samba dead overwriter undoes later save
 - [samba-dead-uploader-takes-finished-files-name](samba-dead-uploader-takes-finished-files-name.md): Samba dead uploader takes finished files name
 - [samba-delete-at-paused-node-takes-later-save](samba-delete-at-paused-node-takes-later-save.md): Samba delete at paused node takes later save
-- [samba-stream-save-goes-with-another-sites-delete](samba-stream-save-goes-with-another-sites-delete.md): Samba stream save goes with another sites delete
 - [samba-unlock-gives-half-a-save-the-name](samba-unlock-gives-half-a-save-the-name.md): Samba unlock gives half a save the name
 - [scratch-file-is-refused-with-room-to-spare](scratch-file-is-refused-with-room-to-spare.md): Scratch file is refused with room to spare
 - [second-delete-changes-the-past](second-delete-changes-the-past.md): Second delete changes the past
@@ -119,11 +103,10 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [undoing-a-restore-finds-no-conflict-copy](undoing-a-restore-finds-no-conflict-copy.md): Undoing a restore finds no conflict copy
 - [unit-below-its-level-says-it-holds](unit-below-its-level-says-it-holds.md): Unit below its level says it holds
-- [unreadable-log-sector-stops-lone-node](unreadable-log-sector-stops-lone-node.md): Unreadable log sector stops lone node
 - [unreadable-object-is-never-repaired](unreadable-object-is-never-repaired.md): Unreadable object is never repaired
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (1027)
+## Fixed (1057)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -154,6 +137,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [backup-forgets-damaged-history-after-restart](backup-forgets-damaged-history-after-restart.md): A backup is silent on damaged history after a second restart
 - [backup-from-before-a-restore-splits-site](backup-from-before-a-restore-splits-site.md): A node's backup from before a restore kept its own tree
 - [backup-gives-half-a-rewrite-the-name](backup-gives-half-a-rewrite-the-name.md): A backup gave back half a rewrite in place of the saved file
+- [backup-is-closed-again-by-later-rename](backup-is-closed-again-by-later-rename.md): A backup that its owner has opened is closed again
 - [backup-keeps-failing-for-damaged-save](backup-keeps-failing-for-damaged-save.md): Backups keep failing for a damaged save that has been made again
 - [backup-leaves-out-damaged-history-in-silence](backup-leaves-out-damaged-history-in-silence.md): A backup left out a damaged deleted file without a word
 - [backup-leaves-out-history-fetched-since](backup-leaves-out-history-fetched-since.md): A backup left out history that the site had fetched since the last
@@ -196,6 +180,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [busy-backup-copies-open-database](busy-backup-copies-open-database.md): A database that was open in a backup got a conflict copy with the same bytes
 - [busy-backup-recovers-forgotten-file](busy-backup-recovers-forgotten-file.md): Restoring a backup that was taken just after a save puts a forgotten file in `Recovered/`
 - [busy-file-hides-its-old-versions](busy-file-hides-its-old-versions.md): A version cannot be restored after 10,000 later saves
+- [busy-file-makes-return-quadratic](busy-file-makes-return-quadratic.md): A busy file made a return quadratic
 - [busy-node-sends-old-version](busy-node-sends-old-version.md): `sendfile` can miss another node's save while its own node keeps saving that file
 - [busy-node-strands-program-in-moved-directory](busy-node-strands-program-in-moved-directory.md): A program got `ESTALE` for good if its directory was moved out of a busy parent
 - [bystander-saves-truncation](bystander-saves-truncation.md): Another program's close published a truncation as an empty file
@@ -229,6 +214,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [confirmed-dos-attributes-go-with-a-drop](confirmed-dos-attributes-go-with-a-drop.md): DOS attributes went with a drop, though their bytes stayed
 - [conflict-saves-abort-site](conflict-saves-abort-site.md): Three ordinary saves crashed every node of a site, for good
 - [conflicts-misses-other-spelling](conflicts-misses-other-spelling.md): `conflicts` and `resolve` missed a path that was spelt in another case
+- [conflicts-of-large-return-cannot-be-listed](conflicts-of-large-return-cannot-be-listed.md): With 200,000 conflicts, `hawser conflicts` listed none
 - [console-calls-backlog-nothing](console-calls-backlog-nothing.md): The console said "nothing" of files that were on their way
 - [console-key-to-local-user](console-key-to-local-user.md): A local user could take the console's key
 - [console-page-goes-stale-or-leads-nowhere](console-page-goes-stale-or-leads-nowhere.md): A page stopped changing, and a badge or a refusal did not lead to its file
@@ -273,6 +259,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [deep-tree-stalls-site](deep-tree-stalls-site.md): One user's deep tree stalled everybody's saves
 - [deferred-chmod-undoes-later-one](deferred-chmod-undoes-later-one.md): A new file's chmod undid a later one from another node
 - [delete-before-crash-is-dated-at-restart](delete-before-crash-is-dated-at-restart.md): A delete just before a crash is dated at the restart
+- [delete-drops-another-sites-attribute](delete-drops-another-sites-attribute.md): Delete drops another sites attribute
+- [delete-drops-another-sites-stream](delete-drops-another-sites-stream.md): Delete drops another sites stream
 - [delete-joins-first-save](delete-joins-first-save.md): A delete joined the first save under a name, so `restore` brought back an older file
 - [deleted-file-with-incoming-version-has-no-history](deleted-file-with-incoming-version-has-no-history.md): A deleted file has no history while a newer version is on its way
 - [deleting-attributes-wedges-node](deleting-attributes-wedges-node.md): Deleting files with large attributes on a full disk stopped the node
@@ -335,6 +323,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [fetch-of-database-shows-nothing](fetch-of-database-shows-nothing.md): `fetch` of a database succeeded and left the old one in sight
 - [fetch-passes-over-old-revision](fetch-passes-over-old-revision.md): `fetch` of an old revision succeeds without fetching the new one
 - [file-deleted-through-samba-returns-without-streams](file-deleted-through-samba-returns-without-streams.md): A file that was deleted through Samba was restored without its streams
+- [file-named-journal-is-overwritten-without-record](file-named-journal-is-overwritten-without-record.md): File named journal is overwritten without record
 - [file-named-journal-is-passed-over-by-wait](file-named-journal-is-passed-over-by-wait.md): A file called NAME-journal stays aboard, and wait passes over it
 - [file-named-like-index-loses-its-save](file-named-like-index-loses-its-save.md): A file that was only named like a database's index was deleted after a crash
 - [file-renamed-over-forgotten-one-vanishes](file-renamed-over-forgotten-one-vanishes.md): At a restored site, a file that was renamed over another was missing until a third's bytes arrived
@@ -419,6 +408,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [incoming-version-opens-private-bytes](incoming-version-opens-private-bytes.md): A new mode was shown on the old, private bytes
 - [incremental-backup-misses-conflict-copy](incremental-backup-misses-conflict-copy.md): A file that becomes a conflict copy keeps its change time
 - [incremental-import-corrupts-database](incremental-import-corrupts-database.md): An incremental import put the old server's log beside a newer database
+- [installing-the-release-shuts-out-samba-clients](installing-the-release-shuts-out-samba-clients.md): Installing the release shuts out Samba's clients
 - [interrupted-append-is-made-twice](interrupted-append-is-made-twice.md): An append that a signal interrupted was in the file twice
 - [interrupted-backup-restore-leaves-half-a-file](interrupted-backup-restore-leaves-half-a-file.md): An interrupted restore left half a file under its name
 - [interrupted-going-back-leaves-file-set-aside](interrupted-going-back-leaves-file-set-aside.md): An interrupted going back leaves a file set aside for good
@@ -430,6 +420,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [keeping-both-takes-database-from-its-log](keeping-both-takes-database-from-its-log.md): Keeping both sides takes a database from its log
 - [keeping-copy-corrupts-open-database](keeping-copy-corrupts-open-database.md): Keeping the copy corrupts an open database
 - [kept-copy-is-saved-over-without-trace](kept-copy-is-saved-over-without-trace.md): The side that was kept in a conflict was saved over without a trace
+- [kept-side-is-overwritten-without-record](kept-side-is-overwritten-without-record.md): Kept side is overwritten without record
 - [killed-gate-goes-unnoticed](killed-gate-goes-unnoticed.md): A node went on in silence when its gate had been killed
 - [killed-node-maps-old-version](killed-node-maps-old-version.md): A mapping of an open file showed an old version for good once its node had died
 - [killed-node-never-dies](killed-node-never-dies.md): A node that was killed never finished dying, and its mount hung
@@ -445,6 +436,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [large-mapping-undoes-another-nodes-save](large-mapping-undoes-another-nodes-save.md): A large mapping undid what another node had saved in the same page
 - [large-photograph-takes-twice-the-memory](large-photograph-takes-twice-the-memory.md): Making the patch for one large picture can take 400 MB
 - [large-store-keeps-dead-blobs](large-store-keeps-dead-blobs.md): At 40 TB, a round of reclaiming would leave a fifth of the dead blobs
+- [large-unit-stops-all-saves-as-it-lands](large-unit-stops-all-saves-as-it-lands.md): A large unit stopped all saves as it landed
 - [last-contact-is-early-after-restart](last-contact-is-early-after-restart.md): The last contact was minutes early after a restart
 - [last-disk-first-succeeds-without-the-file](last-disk-first-succeeds-without-the-file.md): Disks applied as 3, 1, 2 ended in success without the file
 - [last-disk-out-of-order-succeeds](last-disk-out-of-order-succeeds.md): Disks applied as 1, 3, 2 ended in success without the file
@@ -465,6 +457,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [link-over-a-file-deletes-its-copy](link-over-a-file-deletes-its-copy.md): Putting a link in a file's place deleted a conflict copy of it
 - [linked-mount-point-takes-saves-while-stopped](linked-mount-point-takes-saves-while-stopped.md): A mount point behind a symbolic link took saves while the service was stopped
 - [links-replace-each-other-without-end](links-replace-each-other-without-end.md): Two sites replace each other's links without end, and never turn to TCP
+- [listing-unread-work-takes-gigabytes](listing-unread-work-takes-gigabytes.md): Listing `.hawser/unread` took gigabytes
 - [listings-hold-memory](listings-hold-memory.md): Open directories took the node's memory without bound
 - [load-after-unchanged-save-leaves-copy](load-after-unchanged-save-leaves-copy.md): Loading a file after an unchanged save left a needless copy
 - [local-move-breaks-getcwd](local-move-breaks-getcwd.md): `getcwd` can fail after a move on the program's own node
@@ -503,6 +496,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [many-names-forget-stale-editor](many-names-forget-stale-editor.md): An editor that had read many other files overwrote a version that it had not seen
 - [many-open-files-forget-lost-lock](many-open-files-forget-lost-lock.md): With many files open, a restart forgets who has lost a lock
 - [mapped-bytes-pass-for-a-hole](mapped-bytes-pass-for-a-hole.md): Bytes that were stored through a mapping passed for a hole
+- [mapped-reader-slows-every-save](mapped-reader-slows-every-save.md): One reader of a large mapping slows every save at the site
 - [mapped-store-wipes-later-save](mapped-store-wipes-later-save.md): A store into a mapping wiped another node's later save
 - [mapping-undoes-another-nodes-writes](mapping-undoes-another-nodes-writes.md): A mapping undid what another node had saved in the same page
 - [mapping-undoes-appends](mapping-undoes-appends.md): A mapping put zeros over records that had been appended to its page
@@ -533,6 +527,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [mirror-closes-another-sites-conflict-copy](mirror-closes-another-sites-conflict-copy.md): A mirror closes another site's conflict copy
 - [mirror-closes-moved-file-that-both-edited](mirror-closes-moved-file-that-both-edited.md): A mirror closes a moved file that both sides have edited
 - [mirror-empties-folder-that-it-says-stays](mirror-empties-folder-that-it-says-stays.md): A mirror emptied a folder that it said would stay
+- [mirror-empties-moved-folder-that-has-a-note](mirror-empties-moved-folder-that-has-a-note.md): A mirror empties a moved folder if anything is left in it at the source
 - [mirror-empties-tree-for-disk-with-lost-and-found](mirror-empties-tree-for-disk-with-lost-and-found.md): A wrong disk with `lost+found` emptied the mirrored tree
 - [mirror-from-old-disk-keeps-what-source-closed](mirror-from-old-disk-keeps-what-source-closed.md): If the node that runs `import --mirror` is put back from an old disk, later passes can leave open what the source has closed
 - [mirror-locks-team-out-of-its-folder](mirror-locks-team-out-of-its-folder.md): A mirror locks a team out of its folder
@@ -544,6 +539,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [mirror-saves-two-files-into-one](mirror-saves-two-files-into-one.md): A mirror saved two of the source's files into one
 - [mirror-takes-back-commits-in-renamed-folder](mirror-takes-back-commits-in-renamed-folder.md): A mirror brought edits but no deletes into a renamed folder
 - [mirror-takes-dismissed-loss-for-delete](mirror-takes-dismissed-loss-for-delete.md): A mirror takes a lost file whose record is closed for a deleted one
+- [mirror-takes-files-out-of-moved-folder](mirror-takes-files-out-of-moved-folder.md): A mirror takes the files out of a folder that was moved in the tree
 - [mirror-takes-lost-file-for-deleted](mirror-takes-lost-file-for-deleted.md): A mirror took a file that its site had lost for one that somebody had deleted
 - [missing-fork-leaves-no-version](missing-fork-leaves-no-version.md): If a vessel settles a conflict and is lost before its bytes arrive, no version of the file is shown
 - [mistyped-level-beside-module-silences-errors](mistyped-level-beside-module-silences-errors.md): A mistyped log level still silenced errors beside a module
@@ -606,6 +602,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [old-handle-replaces-roots-file](old-handle-replaces-roots-file.md): An old descriptor put a user's text under the name of root's script
 - [old-handle-replaces-version-never-read](old-handle-replaces-version-never-read.md): A save through an old handle replaced a version that its program had never read
 - [old-handle-revives-file-in-closed-directory](old-handle-revives-file-in-closed-directory.md): A save through an old descriptor brings a deleted file back into a directory that has been closed
+- [old-layer-is-overwritten-without-record](old-layer-is-overwritten-without-record.md): Old layer is overwritten without record
 - [old-version-comes-back-open](old-version-comes-back-open.md): A version from a closed folder came back readable by all
 - [one-bad-bit-in-spent-log](one-bad-bit-in-spent-log.md): One bad bit in a spent part of the site log cost a lone node all its unsent saves
 - [one-bad-chunk-loses-whole-file](one-bad-chunk-loses-whole-file.md): One bad chunk cost the whole file when a node was replaced
@@ -613,11 +610,14 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [one-damaged-file-stops-rescue](one-damaged-file-stops-rescue.md): One damaged file kept `site rescue` from saving any
 - [one-file-shuts-out-new-sites](one-file-shuts-out-new-sites.md): One file with many forks shut every new site out
 - [one-lease-stops-all-reads](one-lease-stops-all-reads.md): One user's lease stopped every read on a node
+- [one-misread-condemns-lone-node](one-misread-condemns-lone-node.md): One misread condemns lone node
 - [one-move-sends-shared-folder-to-quarantine](one-move-sends-shared-folder-to-quarantine.md): One move sends a team's folder to Quarantine/
 - [one-overlap-makes-copies-for-ever](one-overlap-makes-copies-for-ever.md): After one overlap, every patch made another conflict copy
+- [one-rename-stops-all-saves](one-rename-stops-all-saves.md): One rename stopped all saves
 - [one-site-makes-needless-copy](one-site-makes-needless-copy.md): Two programs at one site make a conflict copy, though no other site has changed the file meanwhile
 - [open-copy-is-published-early](open-copy-is-published-early.md): What a program has written to a conflict copy can reach other sites while it is still open
 - [open-deleted-file-loses-its-bytes](open-deleted-file-loses-its-bytes.md): Reads of an open file failed once it was deleted, if its node lacked the bytes
+- [open-drawing-replaces-old-servers-edit](open-drawing-replaces-old-servers-edit.md): Open drawing replaces old servers edit
 - [open-file-grows-past-quota-after-move](open-file-grows-past-quota-after-move.md): An open file passed a quota by being moved
 - [open-file-has-no-history](open-file-has-no-history.md): A file that was open for writing had no history
 - [open-file-moves-past-quota](open-file-moves-past-quota.md): A file that was renamed before its close got past a folder's quota
@@ -684,6 +684,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [plain-join-supersedes-working-site](plain-join-supersedes-working-site.md): A second join superseded a site that had not yet had a link
 - [plain-rename-passes-for-broken-save](plain-rename-passes-for-broken-save.md): A plain rename leaves a conflict copy under the old name
 - [power-cut-forgets-samba-editor](power-cut-forgets-samba-editor.md): After a lone node's power cut, a stale editor behind Samba leaves no copy
+- [power-cut-gives-inode-number-to-another-file](power-cut-gives-inode-number-to-another-file.md): Power cut gives inode number to another file
 - [power-cut-while-a-node-joins-forks-the-site](power-cut-while-a-node-joins-forks-the-site.md): A power cut while a node joined forked the site
 - [previews-keep-what-should-be-gone](previews-keep-what-should-be-gone.md): With previews, a site kept a save or a copy that the simulator expected to be gone
 - [primary-commits-save-that-its-bucket-has-lost](primary-commits-save-that-its-bucket-has-lost.md): The primary calls a save committed whose bytes its bucket had lost before
@@ -694,6 +695,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [prune-frees-nothing-in-locked-bucket](prune-frees-nothing-in-locked-bucket.md): Pruning said that it had freed room which a bucket kept
 - [prune-keeps-only-damaged-backup](prune-keeps-only-damaged-backup.md): Pruning removed the last sound backup
 - [pruning-keeps-only-the-damaged-backup](pruning-keeps-only-the-damaged-backup.md): The nightly pruning kept only a rotten backup
+- [published-backup-is-closed-by-an-edit](published-backup-is-closed-by-an-edit.md): A file that was handed out under a backup's name is closed
 - [quarantine-merges-two-projects](quarantine-merges-two-projects.md): Two closed projects' folders of one name merge in `Quarantine/`
 - [quota-counts-writes-that-were-thrown-away](quota-counts-writes-that-were-thrown-away.md): A quota counted writes that had been thrown away
 - [quota-refuses-rewrite-at-same-size](quota-refuses-rewrite-at-same-size.md): Over a quota, a rewrite at the same size was refused beside `tail -f`
@@ -747,6 +749,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [rename-through-alias-leaves-old-working-directory](rename-through-alias-leaves-old-working-directory.md): `getcwd` keeps a folder's old name after a rename beneath another spelling
 - [rename-to-backup-hides-earlier-save](rename-to-backup-hides-earlier-save.md): A file that is saved and then renamed to a backup's name is missing until its bytes arrive
 - [rename-to-old-drops-another-sites-chmod](rename-to-old-drops-another-sites-chmod.md): A rename to `.old` drops another site's `chmod`
+- [rename-to-old-exposes-file-that-was-moved-and-deleted](rename-to-old-exposes-file-that-was-moved-and-deleted.md): A rename to a backup's name exposes a file that was put away and deleted
 - [rename-to-old-leaves-moved-file-in-the-open](rename-to-old-leaves-moved-file-in-the-open.md): A rename to `.old` leaves a file in the open that its owner has moved to a closed folder
 - [renamed-copy-leaves-name-missing](renamed-copy-leaves-name-missing.md): If a conflict copy is renamed before the primary has the original's bytes, the original's name is missing until they land
 - [renamed-copys-saves-show-under-originals-name](renamed-copys-saves-show-under-originals-name.md): A renamed copy's saves showed under the original's name
@@ -862,6 +865,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-site-repeats-unheard-draft](restored-site-repeats-unheard-draft.md): A restored site that could not learn of its past brought a deleted file back, unnoticed
 - [restored-site-shows-one-version-thrice](restored-site-shows-one-version-thrice.md): A restored site listed a conflict copy that it could not find again
 - [restored-site-waits-for-nothing](restored-site-waits-for-nothing.md): `hawser wait` at a restored site returned while it showed the backup's tree
+- [restored-work-is-overwritten-without-record](restored-work-is-overwritten-without-record.md): Restored work is overwritten without record
 - [resumed-overwrite-mixes-old-and-new-stream](resumed-overwrite-mixes-old-and-new-stream.md): A resumed overwrite keeps the old streams, and a write to one mixes both
 - [resumed-samba-rewrite-mixes-two-versions](resumed-samba-rewrite-mixes-two-versions.md): A rewrite that is resumed after a lost connection mixes two versions
 - [resumed-upload-is-added-to-old-version](resumed-upload-is-added-to-old-version.md): A resumed upload was added to the old version
@@ -937,6 +941,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [samba-save-is-refused-only-at-close](samba-save-is-refused-only-at-close.md): If a site's other nodes were full, Samba refused a save only at its close, which Windows programs never hear of
 - [samba-second-open-hides-conflict](samba-second-open-hides-conflict.md): Through Samba, a second open hid that the client had not seen a version
 - [samba-stream-handle-covers-another-sites-save](samba-stream-handle-covers-another-sites-save.md): A write through an open stream covered another site's save
+- [samba-stream-save-goes-with-another-sites-delete](samba-stream-save-goes-with-another-sites-delete.md): Samba stream save goes with another sites delete
 - [samba-stream-saved-through-old-handle-is-dropped](samba-stream-saved-through-old-handle-is-dropped.md): A stream that is saved after a new version has arrived is dropped
 - [samba-tree-connect-forgets-open-files](samba-tree-connect-forgets-open-files.md): A second connection to the share made the node forget what a client had open
 - [samba-two-renames-take-one-name](samba-two-renames-take-one-name.md): Two renames through Samba both took one free name
@@ -957,6 +962,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [saves-to-open-log-never-reach-history](saves-to-open-log-never-reach-history.md): Lines saved to a file that a job holds open never reach the history, so a delete loses them
 - [saving-one-part-takes-shapefiles-commit-back](saving-one-part-takes-shapefiles-commit-back.md): Saving one part takes a shapefile's commit back
 - [saving-shapefiles-index-opens-withheld-table](saving-shapefiles-index-opens-withheld-table.md): Saving a shapefile's index opens its withheld table
+- [scattered-writes-on-two-nodes-hang-the-folder](scattered-writes-on-two-nodes-hang-the-folder.md): Scattered writes beside another node's save hung the folder
 - [scratch-drawings-raise-destruction](scratch-drawings-raise-destruction.md): Hundreds of short-lived scratch drawings raise a false `destruction` alarm
 - [script-with-mktemp-leaves-no-copy](script-with-mktemp-leaves-no-copy.md): A stale script left no copy if `mktemp` had created the file that it wrote
 - [second-git-gc-takes-vessels-own-commits](second-git-gc-takes-vessels-own-commits.md): After a second `git gc` ashore, a vessel's repository has no commits until the second pack has arrived
@@ -982,6 +988,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [setfacl-undoes-another-sites-chmod](setfacl-undoes-another-sites-chmod.md): `setfacl` at one site undoes another site's `chmod`, and opens the folder
 - [settling-by-hand-loses-both-versions](settling-by-hand-loses-both-versions.md): One site deleted the copy, another the original, and both were gone
 - [settling-by-path-discards-unlisted-save](settling-by-path-discards-unlisted-save.md): Settling a conflict discarded a save that had never been shown
+- [settling-one-conflict-reads-all](settling-one-conflict-reads-all.md): To settle one conflict read all of them
 - [shapefiles-index-brings-cleaned-secret-back](shapefiles-index-brings-cleaned-secret-back.md): A shapefile's index brings a cleaned secret back
 - [shapefiles-index-undoes-committed-edit](shapefiles-index-undoes-committed-edit.md): A shapefile's index undoes a committed edit
 - [shared-lock-waiters-stall-site](shared-lock-waiters-stall-site.md): A thousand waiters for a shared lock stall every save at the site
@@ -1024,6 +1031,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [smb-big-directory](smb-big-directory.md): A folder of 100,000 files cannot be listed through Samba
 - [sound-mount-is-called-unmounted](sound-mount-is-called-unmounted.md): A working mount was called unmounted
 - [sparse-file-stops-rescue](sparse-file-stops-rescue.md): A sparse file filled the disk that a rescue wrote to
+- [sqlite-commit-takes-sixteen-rounds](sqlite-commit-takes-sixteen-rounds.md): On busy disks a commit of SQLite took over 10 s
 - [sqlite-gives-up-on-the-index-too-soon](sqlite-gives-up-on-the-index-too-soon.md): SQLite gave up on a database that another node had open for over ten seconds
 - [sqlite-journal-reader-undoes-commits](sqlite-journal-reader-undoes-commits.md): A `SELECT` at another site rolled a committed transaction back
 - [sqlite-retries-outlast-their-timeout](sqlite-retries-outlast-their-timeout.md): On a busy machine an SQLite statement with a timeout of 1 s waited for over 10 s
@@ -1052,6 +1060,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [status-committed-for-unsaved-bytes](status-committed-for-unsaved-bytes.md): `status` called unsaved bytes `committed`
 - [status-committed-for-unsent-rights](status-committed-for-unsent-rights.md): `status` says `committed` of a file whose new rights have not left the site
 - [status-of-incoming-new-file](status-of-incoming-new-file.md): `status` said that an incoming new file did not exist
+- [status-page-reads-every-conflict](status-page-reads-every-conflict.md): `.hawser/status.txt` made a report of every conflict
+- [status-reads-every-lasting-record](status-reads-every-lasting-record.md): `status` read every lasting record
 - [sticky-bit-ignored-across-nodes](sticky-bit-ignored-across-nodes.md): The sticky bit did not protect a file that another node had just made
 - [stolen-site-stays-member-behind-its-backlog](stolen-site-stays-member-behind-its-backlog.md): A stolen site stays a member while its backlog arrives
 - [stop-calls-half-a-file-finished](stop-calls-half-a-file-finished.md): After a stop, status did not say that a half-written new file was unfinished
@@ -1099,6 +1109,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [two-releases-give-a-file-different-modes](two-releases-give-a-file-different-modes.md): Sites of two releases give one file different modes
 - [two-sites-set-one-attribute](two-sites-set-one-attribute.md): Two sites set one attribute or stream, and one value was dropped
 - [two-users-pushes-break-repository](two-users-pushes-break-repository.md): Two users' pushes at two sites broke a shared git repository
+- [unit-behind-large-file-stops-all-saves](unit-behind-large-file-stops-all-saves.md): A unit behind a large file stopped all saves
 - [unknown-name-listens-on-all-addresses](unknown-name-listens-on-all-addresses.md): A node whose name is unknown, or means loopback, listens on all addresses
 - [unlock-skips-mapped-pages](unlock-skips-mapped-pages.md): Giving up a lock did not save what was stored through a mapping
 - [unmounted-node-passes-for-ready](unmounted-node-passes-for-ready.md): A node that has been unmounted lazily passes `/ready`
@@ -1112,7 +1123,9 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unread-is-empty-below-unlistable-folder](unread-is-empty-below-unlistable-folder.md): `unread` is empty beneath a folder that cannot be listed
 - [unread-work-vanishes-behind-later-files](unread-work-vanishes-behind-later-files.md): Unread work vanishes once a hundred later files have had its name
 - [unreadable-journal-sector-stops-lone-node](unreadable-journal-sector-stops-lone-node.md): An unreadable sector in the journal kept a lone node from starting
+- [unreadable-log-sector-stops-lone-node](unreadable-log-sector-stops-lone-node.md): Unreadable log sector stops lone node
 - [unreadable-sector-stops-backup-restore](unreadable-sector-stops-backup-restore.md): One unreadable sector made a whole backup useless
+- [unrelated-loss-repeats-caught-saves](unrelated-loss-repeats-caught-saves.md): The loss of any save makes a restored site repeat all that its backup had caught
 - [unsaved-file-takes-young-files-name](unsaved-file-takes-young-files-name.md): On a full disk, a file whose bytes could not be saved took the name of one that had just been made and deleted
 - [unseen-copy-takes-another-copys-name](unseen-copy-takes-another-copys-name.md): The copy of an unseen version took the name of another copy
 - [unseen-delete-misnames-and-hides-copy](unseen-delete-misnames-and-hides-copy.md): Deleting an unseen save makes a misnamed copy, which its author does not see for a while

@@ -1,5 +1,7 @@
 # A busy file made a return quadratic
 
+Status: fixed
+
 **Found by** a tester: `tools/bench/stalls/busy-file-makes-return-quadratic.sh`. A script rewrote one file at two sites without reading it. The return took 2.7 s for 5,000 saves each, and 47 s for 30,000.
 
 **Cause.** The vessel's first save leaves a record of unread work, on the office's branch. Replay took that for an edit of the branch, so none of the office's saves commuted, and each batch of them had the vessel's whole queue redone.

@@ -1,5 +1,7 @@
 # Crossed moves of folders made a return quadratic
 
+Status: tried and failed
+
 **Found by** a tester: `tools/bench/stalls/crossed-folder-moves-make-return-quadratic.sh`. Two sites moved 10,000 pairs of folders into each other, and the vessel took in 220 entries a second.
 
 **Cause.** If a commit moved any directory that a tentative move had read, all tentative moves were redone.

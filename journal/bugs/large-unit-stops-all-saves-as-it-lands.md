@@ -1,5 +1,7 @@
 # A large unit stopped all saves as it landed
 
+Status: fixed
+
 **Found by** a tester: `tools/bench/stalls/large-unit-stops-all-saves-as-it-lands.sh`. An index was saved before and after 100,000 parts. When the last bytes landed, every save aboard stood still for 5 s, and for 24 s with 500,000.
 
 **Cause.** The first index was not fetched, so all the entries needed each other, and were searched and admitted in one command.

@@ -1,5 +1,7 @@
 # One rename stopped all saves
 
+Status: fixed
+
 **Found by** a tester: `tools/bench/stalls/one-rename-stops-all-saves.sh`. After `rm -r project`, the `mv project.new project` stopped the site for 6.5 s with 100,000 files.
 
 **Cause.** The rename opened the lasting record of each replaced file in its own command.

@@ -1,5 +1,7 @@
 # A unit behind a large file stopped all saves
 
+Status: fixed
+
 **Found by** a tester: `tools/bench/stalls/unit-behind-large-file-stops-all-saves.sh`. 100,000 small files were held behind a video. When that came, every save aboard stood still for 3 s.
 
 **Cause.** A command looked at 256 held entries, and an import's entry has about 170 files.
