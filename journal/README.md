@@ -45,6 +45,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [Rollback and replay](replay.md)
 - [Replay on several threads](parallel-replay.md)
 - [Landing and replay beyond one thread](landing.md)
+- [A long log in port: slices by time, and landing once](long-log.md)
 - [Dropping history](reclaiming.md)
 - [One way back](rejoining.md)
 - [Changing the primary, and taking commits back](succession.md)
