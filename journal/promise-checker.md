@@ -400,3 +400,17 @@ Each ran alone, with the options that `make test` gives it on 16 cores or more. 
 
 The empty copies were the checker's mistake. A busy backup had caught `> file` between its two closes, so the one copy that it may leave was empty. With 42e65991 all four records pass that check.
 The waits were of 10.6 to 13.5 s. All were SQLite's, but for one rename that began as its leader was killed. **So this test will fail now and then on a machine with few cores to spare.** Its limit is unchanged.
+
+### The short seeds on a crowded machine
+
+To find what else fails by chance, the three seeds ran over and over with the options of `make test`, three at a time on twelve cores. Builds and other tests kept the load between 170 and 350 on 32 cores, and it rose as the runs went on.
+
+| Build | Runs | Of seed 1 | Passed | Only `NoWaiting` | Other failures |
+|---|---|---|---|---|---|
+| a27c5cdf | 25 | 18 | 14 | 11 | None |
+| With fewer rounds for SQLite | 10 | 3 | 3 | 6 | `NoNeedlessConflict` and `NoWaiting`: a caught new file beside its original, whose mode had changed, after 13 other saves were lost |
+| With [the rule for losses](bugs/unrelated-loss-repeats-caught-saves.md) | 27 | 20 | 7 | 19 | `NoRefusal` in seed 3: [a passing backup](bugs/simulated-passing-backup-takes-anothers-name.md) |
+| With both | 9 | 5 | 2 | 7 | None |
+
+Of the 107 waits that were printed, 102 were SQLite's. They follow the load, so this says nothing of a quiet machine, where the longest wait of the run that CI refused was 41% of its limit.
+Nor does one needless copy in 21 runs of seed 1, against none in 25, prove the fix. Its two stories do.
