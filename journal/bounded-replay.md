@@ -41,7 +41,7 @@ The rows that the vessel reads in `tools/sim/tests/all/returns.rs`, for 200 chan
 | Both move folders into each other | 39,731 | 2,564,726 |
 
 With 4,000 crossed pairs on a real fleet, the vessel's processor time fell only from 7.9 s to 5.5 s, in one run each on a loaded machine, and shore's is 0.8 s. So that script still fails its comparison of the two.
-Folds are now a few percent of the profile. Aboard, 8,000 folders really move and ashore none does, and about half of the time goes to having the kernel move them (`fs/src/fuse/moves.rs`).
+It is linear, though: 1.8 s for 1,200 pairs, and 15.4 s for 12,000. Folds are now a few percent of the profile. Aboard, 8,000 folders really move and ashore none does, and about half of the time goes to having the kernel move them (`fs/src/fuse/moves.rs`).
 
 To try the tails harder, 900 seeds ran with one begun at every operation. Folds skipped 723 of them, 603 folded only the directories above, and all equalled the reference.
 

@@ -38,7 +38,7 @@ The most rows that one command reads, in `tools/sim/tests/all/budgets.rs`. Now n
 | A replaced folder | 7,531 | 30,031 |
 
 The longest save in the scripts of `tools/bench/stalls`: one run each, in the dev profile, with the whole fleet on two cores of a machine whose load was 250.
-It was 225 ms beside a unit of 100,000 files, 434 ms behind the large file, and 187 ms beside the rename over 30,000. A million files were not tried.
+It was 225 ms beside a unit of 100,000 files, 169 ms at 300,000, 434 ms behind the large file, and 187 ms beside the rename over 30,000. A million files were not tried.
 
 Every command of a seed may read 4,096 rows. The most in 900 seeds was 807.
 

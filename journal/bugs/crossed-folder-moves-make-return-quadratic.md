@@ -6,6 +6,6 @@
 
 **Fix.** Only the moves of the directories that are or were above it are redone (`replica/src/replay/above.rs`). [Why that is enough](../bounded-replay.md).
 
-**Test.** `both_move_folders_into_each_other` in `tools/sim/tests/all/returns.rs`, and the one after it.
+**Test.** `both_move_folders_into_each_other` in `tools/sim/tests/all/returns.rs`, and the one after it. The script itself [still fails](../bounded-replay.md#measured) its comparison with shore, where nothing moves.
 
 **Cost.** None that was measured. Nothing new is stored.
