@@ -9,6 +9,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [What we took from Bayou, Coda and Ficus](bayou-coda-ficus.md)
 - [The real voyage, and its benchmark](voyage.md)
 - [Where the time goes in a long catch-up](where-the-time-goes.md)
+- [Superseded versions at sea](superseded-versions.md)
 - [Why the import had become twice as slow](import-and-order.md)
 - [The baseline](baseline.md)
 - [The figures of the first releases](first-figures.md)

@@ -98,11 +98,15 @@ impl Fresh {
         self.horizon.merge(horizon);
     }
 
+    pub fn was_saved_before_link_up(&self, wanted: &Wanted) -> bool {
+        self.horizon.covers(wanted.seen.version.origin, wanted.lamport)
+    }
+
     /// Whether it was saved before link-up, or in a flood.
     pub fn is_backlog(&self, wanted: &Wanted) -> bool {
         let origin = wanted.seen.version.origin;
         let flood = Person::of(wanted).and_then(|person| self.floods.get(&(person, origin)));
-        self.horizon.covers(origin, wanted.lamport)
+        self.was_saved_before_link_up(wanted)
             || flood.is_some_and(|&(entry, save)| wanted.lamport <= entry && age(wanted) <= save)
     }
 

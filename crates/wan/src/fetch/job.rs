@@ -42,7 +42,7 @@ impl Wanted {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Key {
     /// What one site saves to one file. A version that is on its way is finished before the next
-    /// is begun, so a file that is saved faster than it can be sent still advances.
+    /// is begun, so a file that is saved faster than it can be sent still advances. Only an [early](Job::is_early) one gives way.
     ///
     /// The search for a missing version and its stand-ins never ends, so it has a job of its own.
     File { object: ObjectId, author: SiteId, is_missing: bool },
@@ -77,6 +77,8 @@ pub struct Job {
     pub fetched_bytes: u64,
     /// Whether anything has been asked for yet. Until then a newer version simply replaces it.
     pub begun: bool,
+    /// It was taken on while its author's backlog of entries was arriving, and has not lost its source since.
+    pub is_early: bool,
     /// Its file may yet turn out to be temporary, so no chunk is asked for.
     pub settling: bool,
     /// Whether its file has changed since, and must be looked at again afterwards.
@@ -111,6 +113,7 @@ impl Job {
             advanced_at: Duration::ZERO,
             fetched_bytes: 0,
             begun: false,
+            is_early: false,
             settling: false,
             outdated: false,
         }

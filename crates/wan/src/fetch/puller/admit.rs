@@ -48,8 +48,8 @@ pub(super) struct Intake {
     /// Objects whose wants may have changed since the last poll.
     changed: Vec<ObjectId>,
     pub fresh: Fresh,
-    /// Some entries of a backlog have yet to arrive.
-    is_log_short: bool,
+    /// The authors whose backlog of entries is still arriving.
+    short_logs: BTreeSet<SiteId>,
     /// Fresh saves that nobody could supply, and when to ask for them again.
     unsupplied: Vec<ObjectId>,
     retries: Sweep,
@@ -71,6 +71,10 @@ pub(super) struct Intake {
 }
 
 impl Intake {
+    fn is_log_short(&self) -> bool {
+        !self.short_logs.is_empty()
+    }
+
     pub fn handle_started(&mut self, class: Class, wanted: &Wanted) {
         match class.is_fresh() {
             true => self.fresh.handle_started(wanted),
@@ -94,7 +98,7 @@ impl Puller {
 
     /// The backlog of these `authors`' entries, and of no others, is [still arriving](crate::fetch::log_first).
     pub fn handle_entries_coming(&mut self, mut authors: BTreeSet<SiteId>) {
-        self.intake.is_log_short = !authors.is_empty();
+        self.intake.short_logs.clone_from(&authors);
         authors.retain(|author| self.plan.is_narrow(self.plan.me) || self.plan.is_narrow(*author));
         Class::BY_SIZE.into_iter().for_each(|class| self.intake.backlogs[class].hold_back(authors.clone()));
     }
@@ -204,10 +208,18 @@ impl Puller {
             let is_overtaken = || {
                 successors().max().is_some_and(|size| size < job.assembly.missing_bytes() / OVERTAKING_RATIO)
             };
+            // It was out of date before the link came up. A backlog ends, so this cannot go on for ever.
+            let is_replaced = || {
+                let can_be_had = |it: &Wanted| it.stored || self.peers.contains_key(&it.author);
+                let mut successors = wanted.iter().filter(|it| it.key() == *key);
+                job.is_early
+                    && successors.any(|it| self.intake.fresh.was_saved_before_link_up(it) && can_be_had(it))
+            };
             matches!(key, Key::File { object: of, .. } if *of == object)
                 && !wanted.iter().any(|wanted| job.is_for(wanted))
                 && (!job.begun
                     || is_overtaken()
+                    || is_replaced()
                     || wanted.iter().all(|wanted| wanted.base.map(FileTag::from) == Some(job.file)))
         };
         self.intake.suspended.retain(|key, job| !is_stale(key, job));
@@ -215,8 +227,11 @@ impl Puller {
         for key in stale.map(|(&key, _)| key).collect::<Vec<_>>() {
             if let Some(job) =
                 self.remove(key).filter(|job| job.begun && !self.by_file.contains_key(&job.file))
+                && let Some(source) = job.source()
             {
-                self.actions.requests.extend(job.source().map(|source| (source, Request::Cancel(job.file))));
+                self.actions.requests.push((source, Request::Cancel(job.file)));
+                // Its refusals must not count against the next version's job, which has the same key.
+                self.peers.entry(source).and_modify(|peer| peer.withdraw(job.file));
             }
         }
         for wanted in wanted {
@@ -269,7 +284,10 @@ impl Puller {
         };
         let sweep = &self.intake.sweeps[class];
         let is_in_hand = self.active[class] + self.intake.backlogs[class].len() > 0;
-        !(is_in_hand || self.intake.is_log_short || sweep.has_misses() || sweep.is_due() && walk_finds_any())
+        !(is_in_hand
+            || self.intake.is_log_short()
+            || sweep.has_misses()
+            || sweep.is_due() && walk_finds_any())
     }
 
     /// The `idle` classes have no backlog, but for what a flood has added in this poll.
@@ -330,7 +348,7 @@ impl Puller {
 
     fn look_over(&mut self, now: Duration) {
         let intake = &mut self.intake;
-        if intake.is_log_short || Class::ALL.into_iter().any(|class| intake.backlogs[class].len() > 0) {
+        if intake.is_log_short() || Class::ALL.into_iter().any(|class| intake.backlogs[class].len() > 0) {
             intake.look_over_at = Some(now + LOOK_OVER_EVERY);
         }
         if intake.look_over_at.take_if(|at| now >= *at).is_some() {
@@ -403,7 +421,11 @@ impl Puller {
         });
         match assembly {
             Ok(assembly) => {
-                self.start(now, key, class, Job::new(Some(wanted), wanted.content.into(), assembly))
+                let is_early = self.intake.short_logs.contains(&wanted.author)
+                    && !class.is_fresh()
+                    && class != Class::Urgent;
+                let job = Job::new(Some(wanted), wanted.content.into(), assembly);
+                self.start(now, key, class, Job { is_early, ..job })
             }
             Err(error) => {
                 self.intake.sweeps[wanted.class()].handle_miss(now);
@@ -488,7 +510,8 @@ impl Puller {
         if moves_on {
             self.actions.poll_again = true;
         } else if is_worth_keeping && self.intake.suspended.len() < MAX_SUSPENDED {
-            self.intake.suspended.insert(key, job);
+            // With a link for minutes a day, each day's backlog would otherwise begin a large file anew.
+            self.intake.suspended.insert(key, Job { is_early: false, ..job });
         }
     }
 }

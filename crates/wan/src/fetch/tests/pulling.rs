@@ -102,6 +102,38 @@ fn a_version_superseded_or_deleted_before_it_is_sent_is_not_sent() {
     assert!(world.sites[AUTHOR].sent_bytes < MIB + 5000);
 }
 
+/// While a long log arrives, a file is announced in three versions, each before the last has crossed.
+fn with_a_long_log(between: impl Fn(&mut World)) -> World {
+    let mut world = World::new();
+    world.sites[HERE].puller.handle_entries_coming([id(AUTHOR)].into());
+    for round in 0..3 {
+        world.save(1, &noise(round, 12 * MIB));
+        world.draw_horizon();
+        world.run(3);
+        between(&mut world);
+    }
+    world.sites[HERE].puller.handle_entries_coming([].into());
+    world.finish_within(60);
+    world
+}
+
+#[test]
+fn a_version_that_the_rest_of_a_backlog_replaces_is_given_up() {
+    let world = with_a_long_log(|_| {});
+    assert_eq!(world.sites[HERE].landed.len(), 1);
+    assert!(world.sites[AUTHOR].sent_bytes < 20 * MIB, "{}", world.sites[AUTHOR].sent_bytes);
+}
+
+#[test]
+fn one_that_was_begun_on_an_earlier_link_is_finished() {
+    let world = with_a_long_log(|world| {
+        world.cut(HERE, AUTHOR);
+        world.run(2);
+        world.connect(HERE, AUTHOR);
+    });
+    assert_eq!(world.sites[HERE].landed.len(), 2);
+}
+
 #[test]
 fn a_version_that_nobody_has_gives_way_at_once_however_long_another_has_been_sought() {
     let mut world = World::unlinked(3, None);
