@@ -10,6 +10,7 @@ One file for each decision: the problem, what was tried, the numbers, and what f
 - [The real voyage, and its benchmark](voyage.md)
 - [Where the time goes in a long catch-up](where-the-time-goes.md)
 - [What a replay costs after and beneath execution](beneath-execution.md)
+- [Superseded versions at sea](superseded-versions.md)
 - [Why the import had become twice as slow](import-and-order.md)
 - [The baseline](baseline.md)
 - [The figures of the first releases](first-figures.md)
