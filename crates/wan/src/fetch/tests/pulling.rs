@@ -105,14 +105,14 @@ fn a_version_superseded_or_deleted_before_it_is_sent_is_not_sent() {
 /// While a long log arrives, a file is announced in three versions, each before the last has crossed.
 fn with_a_long_log(between: impl Fn(&mut World)) -> World {
     let mut world = World::new();
-    world.sites[HERE].puller.handle_entries_coming([id(AUTHOR)].into());
+    world.sites[HERE].puller.handle_entries_coming([id(AUTHOR)].into(), [].into());
     for round in 0..3 {
         world.save(1, &noise(round, 12 * MIB));
         world.draw_horizon();
         world.run(3);
         between(&mut world);
     }
-    world.sites[HERE].puller.handle_entries_coming([].into());
+    world.sites[HERE].puller.handle_entries_coming([].into(), [].into());
     world.finish_within(60);
     world
 }
