@@ -19,7 +19,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 
-## Open, and not reached (84)
+## Open, and not reached (85)
 
 - [adopting-site-calls-old-commits-tentative](adopting-site-calls-old-commits-tentative.md): After a takeover, a site called old commits `tentative` for a while
 - [bind-mount-hides-lost-locks-after-restart](bind-mount-hides-lost-locks-after-restart.md): Bind mount hides lost locks after restart
@@ -93,6 +93,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [simulated-locked-file-loses-commit-on-full-primary](simulated-locked-file-loses-commit-on-full-primary.md): Simulated locked file loses commit on full primary
 - [simulated-log-beside-derived-name-is-misjudged](simulated-log-beside-derived-name-is-misjudged.md): In the simulator, a log beside a conflict copy has a record or a name that the checks do not expect
 - [simulated-name-is-empty-while-bytes-cross](simulated-name-is-empty-while-bytes-cross.md): In the simulator, a name is empty while the bytes of its file cross
+- [simulated-passing-backup-takes-anothers-name](simulated-passing-backup-takes-anothers-name.md): A backup that an editor is about to remove takes the name of another site's
 - [simulated-rare-seeds-break-checks](simulated-rare-seeds-break-checks.md): In the simulator, rare seeds break other checks
 - [simulated-renames-leave-unexpected-copy](simulated-renames-leave-unexpected-copy.md): In the simulator, renames around a file that somebody has read leave an unexpected copy
 - [simulated-save-through-renamed-temporary-file-makes-copy](simulated-save-through-renamed-temporary-file-makes-copy.md): In the simulator, a save through a handle on a temporary file makes a needless copy once that has been renamed over the document
