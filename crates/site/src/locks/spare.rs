@@ -44,16 +44,19 @@ impl OwnersTurn {
         foresight: Option<Foresight>,
     ) -> Result<(), Lock> {
         let padded = self.padded(&wanted, foresight);
-        if padded.as_ref() == Some(&self.held.logged)
-            || self.held.less.is_some() && wanted == self.held.logged
-        {
-            self.ask_only_for(wanted);
-            self.site.fresh().await;
-            return Ok(());
-        }
         let (site, file) = (self.site.clone(), self.owner.0);
         let in_the_way =
             |holding: &Holding| table::in_the_way(&site.view(), file, place.as_ref(), holding).next();
+        if padded.as_ref() == Some(&self.held.logged)
+            || self.held.less.is_some() && wanted == self.held.logged
+        {
+            // A node that has been silent may have lost its locks to another.
+            site.fresh().await;
+            if in_the_way(&wanted).is_none() {
+                self.ask_only_for(wanted);
+                return Ok(());
+            }
+        }
         if let Some(padded) = padded.filter(|padded| in_the_way(padded).is_none()) {
             if self.replace(place.clone(), padded, None).await.is_ok() {
                 self.ask_only_for(wanted);
