@@ -90,8 +90,6 @@ impl Level {
     pub const QUEUE_TAILS: Self = Self(6);
     /// Adds the rows by which a large group of held entries is admitted in stages.
     pub const STAGED_GROUPS: Self = Self(6);
-    /// Adds the row that lists the replaced folders whose records have yet to be opened.
-    pub const PAGED_ROUTES: Self = Self(6);
     /// Adds the rows of the entries that wait for a lock.
     pub const WAITS_FOR_LOCKS: Self = Self(6);
     /// Adds the row by which a file that a silent node has just closed stays held.

@@ -123,7 +123,6 @@ impl View<'_> {
             || self.is_admitting()
             || self.header.clock_ms < self.header.new_until_ms
             || self.is_dating()
-            || self.is_settling_routes()
     }
 
     /// Whether there is any draft.
@@ -390,7 +389,6 @@ impl Tree<'_> {
     pub fn tick(&mut self, elapsed_ms: u64, journal: &mut dyn Journal) {
         self.note_stopwatch();
         self.go_on_dating(elapsed_ms);
-        self.go_on_settling_routes(journal);
         for id in self.advance_clock(elapsed_ms) {
             let Some(Draft { timer, is_in_doubt, .. }) = self.view().draft(id) else { continue };
             match timer.and_then(|timer| Some((timer, timer.vacated.filter(|it| self.has_stalled(*it))?))) {

@@ -23,12 +23,6 @@ const BY_ROUTE: &[u8] = b"emptied route";
 /// And this those that have each version's routes.
 const BY_VERSION: &[u8] = b"emptied version";
 
-/// This row has the [`Filling`]s that ticks go on with, the oldest first.
-const FILLINGS: &[u8] = b"filled names";
-
-/// One command deals with so many routes through a name.
-const ROUTES_PER_COMMAND: usize = 512;
-
 /// So many of a route's names are in its key.
 const NAMES_IN_KEY: usize = 32;
 
@@ -54,20 +48,6 @@ struct EmptiedRoute {
     /// The version that has the record.
     version: Seen,
     missed: Option<Missed>,
-}
-
-/// A name that a call has filled, while the routes through it are being dealt with.
-#[derive(Clone, Serialize, Deserialize)]
-struct Filling {
-    uid: u32,
-    is_rename: bool,
-    /// What it replaces was meant to go, and gets no record.
-    is_meant: bool,
-    /// The name's own routes that are left, and the key at which the first goes on.
-    starts: Vec<Route>,
-    from: Vec<u8>,
-    /// What was put there, which may move on meanwhile.
-    directory: Option<Ino>,
 }
 
 /// A version that was deleted by a program which had an earlier one.
@@ -119,22 +99,6 @@ impl View<'_> {
         let dir = above.iter().try_fold(*from, |dir, name| Some(self.lookup(dir, name).ok()?.ino))?;
         let file = self.file_named(&At { dir, name: name.clone() })?;
         has_work(file.leader()).then(|| file.leader().clone())
-    }
-
-    /// What is left of `route` after `start`, from the directory that this has led to.
-    fn rest_of(&self, route: &Route, start: &Route, from: Ino) -> Option<Route> {
-        let (first, rest) = route.names.split_at_checked(start.names.len())?;
-        let is_same = first.iter().zip(&start.names).all(|(a, b)| self.key(a) == self.key(b));
-        is_same.then(|| Route { from, names: rest.to_vec() })
-    }
-
-    /// Whether some records have yet to become lasting, because a large folder has been replaced.
-    pub fn is_settling_routes(&self) -> bool {
-        self.rows.get(Table::Meta, FILLINGS).is_some()
-    }
-
-    fn fillings(&self) -> Vec<Filling> {
-        load(self.rows, Table::Meta, FILLINGS).unwrap_or_default()
     }
 
     /// All that share a row with those of `ino`.
@@ -243,54 +207,22 @@ impl Tree<'_> {
         if !is_filled || view.level() < Level::LASTING_RECORDS {
             return;
         }
-        let (starts, is_meant) = (view.routes_at(at), agent == Agent::Command || rotates_backup(call));
-        let mut filling = Filling { uid, is_rename, is_meant, starts, from: Vec::new(), directory: None };
-        let limit = if view.level() >= Level::PAGED_ROUTES { ROUTES_PER_COMMAND } else { usize::MAX };
-        if !self.settle_some(&mut filling, limit, journal) {
-            let view = self.view();
-            filling.directory = view.lookup(at.dir, &at.name).ok().map(|it| it.ino);
-            let fillings = [view.fillings(), vec![filling]].concat();
-            self.put_list(Table::Meta, &Key::new().bytes(FILLINGS), &fillings);
-        }
-    }
-
-    /// For each tick.
-    pub(super) fn go_on_settling_routes(&mut self, journal: &mut dyn Journal) {
-        let mut fillings = self.view().fillings();
-        let Some(oldest) = fillings.first_mut() else { return };
-        if self.settle_some(oldest, ROUTES_PER_COMMAND, journal) {
-            fillings.remove(0);
-        }
-        self.put_list(Table::Meta, &Key::new().bytes(FILLINGS), &fillings);
-    }
-
-    /// Deals with up to `limit` of the routes through a name that has been filled. Returns whether those were the last.
-    fn settle_some(&mut self, filling: &mut Filling, limit: usize, journal: &mut dyn Journal) -> bool {
-        let (view, mut left) = (self.view(), limit);
         let (mut settled, mut supplanted, mut to_copy) = (Vec::new(), Vec::new(), Vec::new());
-        while let Some(start) = filling.starts.first().filter(|_| left > 0) {
-            let prefix = view.start_of_keys(start);
-            let from = std::mem::take(&mut filling.from).max(prefix.as_ref().to_vec());
-            for (key, row) in view.rows.scan(Table::Meta, prefix.as_ref(), &from).take(left) {
-                (left, filling.from) = (left - 1, Key::new().bytes(&key).successor().as_ref().to_vec());
+        for start in view.routes_at(at).iter().map(|it| view.start_of_keys(it)) {
+            for (_, row) in view.rows.scan(Table::Meta, start.as_ref(), start.as_ref()) {
                 let EmptiedRoute { route, body, version, missed } = decode_row(Table::Meta, &row);
-                let moved = filling.directory.and_then(|dir| view.rest_of(&route, start, dir));
-                let mut routes = [route].into_iter().chain(moved);
-                let Some((now, route)) = routes.find_map(|it| Some((view.work_on(&it)?.body, it))) else {
-                    continue;
-                };
-                if now == body && filling.is_rename {
+                match view.work_on(&route).map(|it| it.body) {
+                    None => {}
                     // What is renamed back from a backup's name may be this site's own file by then, and is still unread.
-                } else if now == body || filling.is_meant {
-                    settled.push(version);
-                } else {
-                    supplanted.push(version);
-                    to_copy.extend(missed.map(|it| (it, route)));
+                    Some(now) if now == body && is_rename => {}
+                    Some(now) if now == body || agent == Agent::Command || rotates_backup(call) => {
+                        settled.push(version)
+                    }
+                    Some(_) => {
+                        supplanted.push(version);
+                        to_copy.extend(missed.map(|it| (it, route)));
+                    }
                 }
-            }
-            if left > 0 {
-                filling.starts.remove(0);
-                filling.from.clear();
             }
         }
         supplanted.sort();
@@ -299,11 +231,10 @@ impl Tree<'_> {
         for versions in supplanted.chunks(OPENED_AT_ONCE) {
             let ops = Vec::from_iter(versions.iter().filter_map(|it| self.view().opening_record(*it)));
             if !ops.is_empty() {
-                journal.append(self, filling.uid, ops);
+                journal.append(self, uid, ops);
             }
         }
         to_copy.into_iter().for_each(|(missed, route)| self.copy_missed(missed, &[route], journal));
-        filling.starts.is_empty()
     }
 }
 

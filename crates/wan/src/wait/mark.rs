@@ -169,10 +169,6 @@ pub(crate) async fn take(site: &Site) -> Vector {
     if site.share_files_of_absent_nodes().await {
         await_saves(site).await;
     }
-    // A rename over a large folder has the records of its files logged by ticks.
-    while site.fresh().await.tree().is_settling_routes() {
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
     site.view().log().held()
 }
 

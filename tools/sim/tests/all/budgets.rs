@@ -145,22 +145,3 @@ fn a_large_group_whose_pinned_version_nobody_has_is_shown_whole_in_the_end() {
     assert!(vessel.has("unit.git/index", "last") && files_in(&vessel, UNIT) == 1_501);
     assert_eq!(wanted(&vessel), []);
 }
-
-#[test]
-fn a_folder_that_replaces_a_large_one_opens_its_records_in_slices_wherever_it_goes_next() {
-    assert_bounded(|count| {
-        let [mut shore, mut vessel] = Counted::pair();
-        import(&mut vessel, "project", count, "old");
-        import(&mut shore, "project.new", count, "new");
-        shore.meet(&mut vessel);
-        (0..count).for_each(|n| shore.call(Call::Unlink(shore.at(&format!("project/f{n}")), None)));
-        shore.call(Call::RemoveDir(shore.at("project")));
-        let before = shore.view().lasting_unread().count();
-        shore.count_anew();
-        shore.rename("project.new", "project");
-        shore.rename("project", "elsewhere");
-        shore.rest();
-        assert_eq!(shore.view().lasting_unread().count(), before + count);
-        shore.most
-    });
-}
