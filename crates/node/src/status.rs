@@ -167,12 +167,12 @@ impl Node {
         block_in_place(report).map_err(|error| format!("{}: {error}", spell(path)))
     }
 
-    /// The versions that are incoming at or under `path`, as far as the caller could list them.
+    /// What is at or under `path`, and the versions that are incoming there, as far as the caller could list them.
     pub(crate) async fn incoming_at(
         &self,
         caller: &Caller,
         path: &[Name],
-    ) -> Result<Vec<(Seen, u64)>, String> {
+    ) -> Result<(Scope, Vec<(Seen, u64)>), String> {
         let rows = self.fresh().await?;
         let find = || {
             let view = rows.tree();
@@ -186,9 +186,10 @@ impl Node {
                 return Err(PathError::Denied);
             }
             let directories = view.members_of(dir)?.iter().map(|(seen, _)| seen.object).collect();
-            let incoming = Scope { directories, name }.incoming(&view, |attrs| caller.may_browse(attrs));
+            let scope = Scope { directories, name };
+            let incoming = scope.incoming(&view, |attrs| caller.may_browse(attrs));
             // A new file is not shown until it has arrived.
-            if incoming.is_empty() { shown.map(|_| incoming) } else { Ok(incoming) }
+            if incoming.is_empty() { shown.map(|_| (scope, incoming)) } else { Ok((scope, incoming)) }
         };
         block_in_place(find).map_err(|error| format!("{}: {error}", spell(path)))
     }

@@ -72,7 +72,8 @@ pub(super) async fn answer(
         }
         Request::Fetch(path) => {
             let node = serving()?;
-            node.wan.hurry(node.incoming_at(caller, &path).await?, progress).await;
+            let (scope, versions) = node.incoming_at(caller, &path).await?;
+            node.wan.hurry(&scope, versions, progress).await;
             Ok(Response::Done)
         }
         Request::Resolve(which, how) => {

@@ -27,8 +27,26 @@ impl Scope {
     /// The versions in it that are incoming, with their sizes, in directories that pass `may_list`.
     /// Among them are those elsewhere for whose sake a file in it is kept as it was.
     pub fn incoming(&self, view: &View, may_list: impl Fn(&Attrs) -> bool) -> Vec<(Seen, u64)> {
+        let mut covers = self.covering(view, may_list);
+        let kept = view.frozen().into_iter().filter(|it| view.places_of(it.object).iter().any(&mut covers));
+        let mut awaited: HashSet<ObjectId> = kept.filter_map(|it| it.awaited).collect();
+        let held = Vec::from_iter(view.held().filter(|held| held.places(view).any(|place| covers(&place))));
+        awaited.extend(view.awaited_by(held.iter().map(|held| held.entry)).map(|want| want.seen.object));
+        let wants =
+            view.wants(None).filter(|want| awaited.contains(&want.seen.object) || covers(&want.place));
+        wants.map(|want| (want.seen, want.content.size)).collect()
+    }
+
+    /// Whether any entry that changes it is held back.
+    fn has_held(&self, view: &View) -> bool {
+        let mut covers = self.covering(view, |_| true);
+        view.held().any(|held| held.places(view).any(|place| covers(&place)))
+    }
+
+    /// Tells whether a place is in it.
+    fn covering(&self, view: &View, may_list: impl Fn(&Attrs) -> bool) -> impl FnMut(&Place) -> bool {
         let mut inside: HashMap<ObjectId, bool> = self.directories.iter().map(|&dir| (dir, true)).collect();
-        let mut is_inside = |mut dir: ObjectId| {
+        let mut is_inside = move |mut dir: ObjectId| {
             let mut path = Vec::new();
             while !inside.contains_key(&dir) {
                 inside.insert(dir, false);
@@ -42,23 +60,16 @@ impl Scope {
             inside.extend(path.into_iter().map(|dir| (dir, verdict)));
             verdict
         };
-        let mut covers = |place: &Place| match &self.name {
+        move |place: &Place| match &self.name {
             Some(name) => self.directories.contains(&place.parent) && place.name == *name,
             None => is_inside(place.parent),
-        };
-        let kept = view.frozen().into_iter().filter(|it| view.places_of(it.object).iter().any(&mut covers));
-        let mut awaited: HashSet<ObjectId> = kept.filter_map(|it| it.awaited).collect();
-        let held = Vec::from_iter(view.held().filter(|held| held.places(view).any(|place| covers(&place))));
-        awaited.extend(view.awaited_by(held.iter().map(|held| held.entry)).map(|want| want.seen.object));
-        let wants =
-            view.wants(None).filter(|want| awaited.contains(&want.seen.object) || covers(&want.place));
-        wants.map(|want| (want.seen, want.content.size)).collect()
+        }
     }
 }
 
 impl Wan {
-    /// Returns once each of these versions, given with its size, is readable here.
-    pub async fn hurry(&self, mut versions: Vec<(Seen, u64)>, progress: &watch::Sender<Waiting>) {
+    /// Returns once each of these versions of `scope`, given with its size, is readable here.
+    pub async fn hurry(&self, scope: &Scope, mut versions: Vec<(Seen, u64)>, progress: &watch::Sender<Waiting>) {
         let bytes = |versions: &[(Seen, u64)]| {
             versions.iter().fold(0_u64, |sum, (_, size)| sum.saturating_add(*size))
         };
@@ -82,8 +93,9 @@ impl Wan {
             progress.send_replace(Waiting::Fetching { files: versions.len(), done_bytes, total_bytes });
             tokio::time::sleep(ROUND).await;
         }
-        // What they let through may take a few ticks to show.
-        while self.0.site.view().tree().is_admitting() {
+        // What they let through may take a few ticks to show, or the stages of a large unit.
+        let is_on_its_way = |view: &View| view.has_overdue_looks() || view.is_admitting() && scope.has_held(view);
+        while block_in_place(|| is_on_its_way(&self.0.site.view().tree())) {
             tokio::time::sleep(ROUND).await;
         }
         self.0.site.settle().await;

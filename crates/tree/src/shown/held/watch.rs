@@ -53,7 +53,12 @@ impl Blocker {
 impl View<'_> {
     /// Whether ticks will look at some held entries, even if nothing more arrives.
     pub fn is_admitting(&self) -> bool {
-        self.header.totals.overdue_looks > 0 || self.first_deadline().is_some()
+        self.has_overdue_looks() || self.first_deadline().is_some()
+    }
+
+    /// Whether held entries may be ready, and wait only for a tick to look at them.
+    pub fn has_overdue_looks(&self) -> bool {
+        self.header.totals.overdue_looks > 0
     }
 
     /// The earliest, with an entry that watches it.
