@@ -61,7 +61,9 @@ impl View<'_> {
         for &Op { seen, .. } in ops.iter().filter(|op| may_close(&op.action)) {
             let record = self.decoded(seen.object);
             let branches = record.admitted_object().into_iter().flat_map(|it| &it.branches);
-            let backups = branches.filter_map(|branch| branch.backup.as_deref());
+            // A change to a file that the rename has deleted was made before that showed here.
+            let living = branches.filter(|branch| branch.removal().is_none());
+            let backups = living.filter_map(|branch| branch.backup.as_deref());
             word.extend(backups.map(|backup| Op { seen, action: Action::Besides(backup.file) }));
         }
         word
