@@ -8,7 +8,7 @@ use std::cell::LazyCell;
 use std::collections::HashSet;
 
 use hawser_model::{Content, Lamport, Moment, ObjectId, Seen};
-use hawser_rules::Branch;
+use hawser_rules::{Branch, Version};
 
 use super::Hindsight;
 use crate::View;
@@ -46,15 +46,16 @@ impl View<'_> {
             if losses.bytes.contains(&bytes) || self.has_lost_a_version(caught.original) {
                 return true;
             }
-            match self.entry_that_saved(&caught) {
-                // Within one draft they may have gone to another file, and been changed there.
-                Some(entry) => losses.entries.contains(&entry),
+            let saves = self.later_saves(&caught);
+            if saves.is_empty() {
                 // Nothing tells where they went. But once history from after the backup has expired, so have they.
-                None => {
-                    let last = self.last_id_of(caught.changed.origin);
-                    caught.face.saved_at == DRAFT && !last.is_some_and(|id| hindsight.may_have_forgotten(id))
-                }
+                let last = self.last_id_of(caught.changed.origin);
+                return caught.face.saved_at == DRAFT && !last.is_some_and(|id| hindsight.may_have_forgotten(id));
             }
+            // With any of those they may have gone on to another file, as a log does that is rotated, and been changed there.
+            saves.iter().any(|it| {
+                losses.entries.contains(&it.lamport) || it.body.bytes_apart().is_some_and(|it| losses.bytes.contains(&it))
+            })
         }
     }
 
@@ -75,14 +76,13 @@ impl View<'_> {
             || !self.once_missing(id).is_empty()
     }
 
-    /// The timestamp of the original's first save in the future that this site has forgotten.
-    fn entry_that_saved(&self, &Caught { original, since, .. }: &Caught) -> Option<Lamport> {
-        let file = self.object(original)?;
+    /// The original's saves in the future that this site has forgotten.
+    fn later_saves(&self, &Caught { original, since, .. }: &Caught) -> Vec<Version> {
+        let Some(file) = self.object(original) else { return Vec::new() };
         let heads = (0..file.branches.len()).map(|index| file.head(index));
         let old = self.superseded(original).filter_map(|seen| self.find(&file, seen));
         let own = heads.chain(old).map(|it| it.version).filter(|it| it.id.origin.site == self.site());
         own.filter(|it| it.lamport > since && self.has_returned(Seen { object: original, version: it.id }))
-            .map(|it| it.lamport)
-            .min()
+            .collect()
     }
 }
