@@ -27,7 +27,6 @@ impl Remains {
     /// The directory `id` has had the things `known`, and `has` tells which names it has now.
     pub fn note(&mut self, id: u64, known: &[Thing], has: impl Fn(&OsStr) -> bool) {
         let named = known.iter().filter_map(|thing| Some((thing, os_name(thing)?)));
-        let is_hidden = |name: &OsStr| name.as_bytes().starts_with(b".");
         let has_any = named.clone().any(|(_, name)| has(name));
         let (left, gone): (Vec<_>, Vec<_>) =
             named.filter(|(_, name)| !(has_any && is_hidden(name))).partition(|(_, name)| has(name));
@@ -43,4 +42,8 @@ impl Remains {
         }
         cleared
     }
+}
+
+pub(super) fn is_hidden(name: &OsStr) -> bool {
+    name.as_bytes().starts_with(b".")
 }

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use hawser_tree::Call;
 
 use super::Pass;
+use super::clearing::is_hidden;
 use super::memory::Thing;
 use super::steps::{Effect, Step, TO_REMOVE};
 use super::walk::os_name;
@@ -38,12 +39,18 @@ impl Pass {
         let Some(known) = self.memory.get(id)? else { return Ok(()) };
         let mut is_moved_along = false;
         for above in &self.memory.ancestry(&known)?[1..] {
-            is_moved_along |= self.emptied.contains(&above.id) && self.is_moved_in_tree(above)?;
+            let is_cleared = self.emptied.contains(&above.id);
+            // Clearing passes over hidden directories, so what goes from one, such as `.git`, is a program's own work.
+            if !is_cleared && os_name(above).is_some_and(is_hidden) {
+                break;
+            }
+            is_moved_along |= is_cleared && self.is_moved_in_tree(above)?;
         }
         let mut pending = vec![Pending { path: path.to_owned(), known, is_moved_along, is_emptied: false }];
         // For each directory that is being emptied, what is to go from it.
         let mut going = HashMap::<u64, Vec<(u64, PathBuf)>>::new();
-        while let Some(next) = pending.pop() {
+        while let Some(mut next) = pending.pop() {
+            next.is_moved_along |= self.left_behind.contains(&next.known.id);
             if self.moved.contains(&next.known.id) {
                 continue;
             } else if next.known.body.is_directory() && !next.is_emptied {
@@ -108,6 +115,17 @@ impl Pass {
             step.subject = Some(shown);
         }
         Ok(Some(step))
+    }
+
+    /// Whether `known` stays in the moved directory that the source has taken it out of, while `now` is added as a new thing.
+    /// So the source's later edits go where the source has the file, and are as closed as it is there.
+    pub(super) fn leave_behind(&mut self, known: &Thing, now: &Thing) -> Result<bool, Error> {
+        let Some(shown) = self.shown(known)? else { return Ok(false) };
+        let stays = self.leaves_moved_directory(known, now)?
+            && self.unmoved(known, &shown)?.is_some()
+            && !self.has_been_put_away(known, now, &shown)?;
+        self.left_behind.extend(stays.then_some(known.id));
+        Ok(stays)
     }
 
     /// Whether the source has moved `known` out of a directory that has been moved in the tree, and so took it along.

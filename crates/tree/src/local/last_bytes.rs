@@ -50,11 +50,13 @@ impl View<'_> {
             if saves.is_empty() {
                 // Nothing tells where they went. But once history from after the backup has expired, so have they.
                 let last = self.last_id_of(caught.changed.origin);
-                return caught.face.saved_at == DRAFT && !last.is_some_and(|id| hindsight.may_have_forgotten(id));
+                return caught.face.saved_at == DRAFT
+                    && !last.is_some_and(|id| hindsight.may_have_forgotten(id));
             }
             // With any of those they may have gone on to another file, as a log does that is rotated, and been changed there.
             saves.iter().any(|it| {
-                losses.entries.contains(&it.lamport) || it.body.bytes_apart().is_some_and(|it| losses.bytes.contains(&it))
+                losses.entries.contains(&it.lamport)
+                    || it.body.bytes_apart().is_some_and(|it| losses.bytes.contains(&it))
             })
         }
     }

@@ -69,7 +69,12 @@ impl Scope {
 
 impl Wan {
     /// Returns once each of these versions of `scope`, given with its size, is readable here.
-    pub async fn hurry(&self, scope: &Scope, mut versions: Vec<(Seen, u64)>, progress: &watch::Sender<Waiting>) {
+    pub async fn hurry(
+        &self,
+        scope: &Scope,
+        mut versions: Vec<(Seen, u64)>,
+        progress: &watch::Sender<Waiting>,
+    ) {
         let bytes = |versions: &[(Seen, u64)]| {
             versions.iter().fold(0_u64, |sum, (_, size)| sum.saturating_add(*size))
         };
@@ -94,7 +99,8 @@ impl Wan {
             tokio::time::sleep(ROUND).await;
         }
         // What they let through may take a few ticks to show, or the stages of a large unit.
-        let is_on_its_way = |view: &View| view.has_overdue_looks() || view.is_admitting() && scope.has_held(view);
+        let is_on_its_way =
+            |view: &View| view.has_overdue_looks() || view.is_admitting() && scope.has_held(view);
         while block_in_place(|| is_on_its_way(&self.0.site.view().tree())) {
             tokio::time::sleep(ROUND).await;
         }
