@@ -968,9 +968,24 @@ The reader found these faults in the runner, and mended them:
 
 | Test | Change | Verdict |
 |---|---|---|
-| The checker's survey, for `Convergence` | It demanded that everything be committed after one `hawser wait` at each site. A wait answers for what was there when it began, and a site [makes some conflict copies during it](bugs/wait-ends-before-strayed-edits-copy.md). If the survey finds a conflict copy tentative, it now runs one wait and reads that copy's state again. It never does so twice, and every other name is judged as it was first read. A copy that is stuck fails as before. The judge, the load, the seed and the limits are unchanged. **What it gives up:** it cannot tell how old a copy is, so an older one gets that wait too | None yet |
+| The checker's survey, for `Convergence` | It demanded that everything be committed after one `hawser wait` at each site. A wait answers for what was there when it began, and a site [makes some conflict copies during it](bugs/wait-ends-before-strayed-edits-copy.md). If the survey finds a conflict copy tentative, it now runs one wait and reads that copy's state again. It never does so twice, and every other name is judged as it was first read. A copy that is stuck fails as before. The judge, the load, the seed and the limits are unchanged. **What it gives up:** it cannot tell how old a copy is, so an older one gets that wait too | Accepted by a reader, but **less strict in that one case**. The old demand was wrong, since no wait answers for a copy made after it began. A stuck copy, a state other than `tentative`, trees that differ and every other name fail as before, and no wait's failure is hidden, since the state is read again. But an old copy that the settling waits should have covered now passes if it commits within a minute. To be as strict, note the copies that each node shows before those waits, and give them no second look |
+
 ## Kept reports
 
 | Test | Change | Verdict |
 |---|---|---|
-| The simulator's "the conflicts changed unannounced" | It checked that the counts by directory change only when `conflict_changes` grows, which the kept count relied on. It now checks that the kept conflicts, with their ids and authors, equal a search after every command | Awaited |
+| The simulator's "the conflicts changed unannounced" | It checked that the counts by directory change only when `conflict_changes` grows, which the kept count relied on. It now checks that the kept conflicts, with their ids and authors, equal a search after every command | Stricter, by a reader. Nothing reads `conflict_changes` any more, so the old check guarded nothing. The new one compares whole lists, and idle commands too. It builds the kept state anew before each command, so it sees neither an error that takes several commands to build up, nor a command in the middle of a refresh |
+
+## Other changes beside those
+
+A reader went through every changed test and check that the authors had not listed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `clients_started_by_hand_make_a_history_that_can_be_judged`, `small_batches_share_a_slice`, `a_burst_of_saves_does_not_wait_for_the_log` | Helpers were taken out, a test has moved, and a call has a new, empty argument | As strict |
+| `checking_finds_one_changed_bit_in_a_table_…` | It goes on to mend the bit and acquit the store | Stricter |
+| The simulator's seeds | No command may read over 4,096 rows | Stricter |
+| The simulator's hostile peers | An honest batch is repeated while the answer is `Again` | As strict |
+| The reference | It takes the new `Besides` for no change, like `BackedUp` | As strict. It does not judge where one is needed |
+| `known-failures` | Lines were only taken off | Stricter |
+| `tests/schema/exceptions` | It lists `model::Action`, `rules::Backup` and `hawser::Listing` | By the documented way, and 0.3.0 has no `BackedUp`. But **less strict until `make schema`**: an exception covers a whole type, so no break in any operation of the log is noticed meanwhile. The present difference is one field of `BackedUp` and one variant at the end |

@@ -1,0 +1,14 @@
+# A restored site drops the last bytes of a log that was rotated
+Status: open
+
+**Found by** a tester, who read the fix to [unrelated-loss-repeats-caught-saves](unrelated-loss-repeats-caught-saves.md). That fix brought it in.
+**How it showed.** A backup caught an open log. The log grew and was closed, and some seconds later it was renamed to `log.1`, with a new file under its name. The disk was lost before the bytes
+had reached the office. The restored site gave `log.1` up as missing and dropped the caught draft, so no site had any of it. Before that fix it stayed as a conflict copy.
+The same happens with `log.bak` and `log~`, and with a rename over another file if the name is then refilled. The backup itself still has the bytes.
+**Cause.** The rotation is logged as a save of `log` and a new file, and `tree/src/local/last_bytes.rs` misses it in all three of its tests:
+
+- The missing bytes are those of the closed log, of which the draft has only a beginning.
+- The file's own unsent version has been saved over, and so is not missing.
+- `entry_that_saved` looks only at the file's first save after the backup, and the missing version was made by the second.
+
+**Test.** `tests/defects/recovery/restored-site-drops-draft-of-rotated-log.sh`.
