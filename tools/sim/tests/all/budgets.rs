@@ -3,7 +3,7 @@
 use hawser_model::{Attrs, Body, Name, Seen, Time};
 use hawser_replica::Command;
 use hawser_sim::shown::content;
-use hawser_tree::{Call, Imported, Protection, Shipment};
+use hawser_tree::{Imported, Protection, Shipment};
 
 use crate::bench::Counted;
 
