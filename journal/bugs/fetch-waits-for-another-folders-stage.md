@@ -1,0 +1,8 @@
+# Fetch waits for another folder's stage
+Status: open
+
+**Found by** a tester, at 804c73ba. It came with [the budgets](../budgets.md).
+**How it showed.** While a stage of a large unit waited for a replaced version, `hawser fetch --timeout` failed on a readable file in another folder, and blamed the majority.
+**Harm.** Hang, and a wrong answer.
+**Cause.** `hurry` waits while `is_admitting`, which counts the deadlines of the whole site.
+**Test.** `tests/defects/limits/fetch-waits-for-another-folders-stage.sh`, which is expected to fail.

@@ -1,0 +1,8 @@
+# Tidied folder leaves no records
+Status: open
+
+**Found by** a tester, at 804c73ba. It came with [the budgets](../budgets.md).
+**How it showed.** The office replaced a folder of 1,500 unread files by its own, and at once renamed a folder inside. Only 1,024 of them got a lasting record.
+**Harm.** Loss, once the history has ended.
+**Cause.** `settle_some` leaves all but 512 routes to ticks, which judge the tree as it is by then. They follow only the top folder.
+**Test.** `tests/defects/limits/tidied-folder-leaves-no-records.sh`, which is expected to fail.
