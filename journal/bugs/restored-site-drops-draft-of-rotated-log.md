@@ -11,4 +11,7 @@ The same happens with `log.bak` and `log~`, and with a rename over another file 
 - The file's own unsent version has been saved over, and so is not missing.
 - `entry_that_saved` looks only at the file's first save after the backup, and the missing version was made by the second.
 
+A second way needs history from after the backup to have expired. A caught temporary file that grew and was renamed over its document is then dropped, although that save is missing:
+the expiry of any version is taken for the expiry of this one.
+
 **Test.** `tests/defects/recovery/restored-site-drops-draft-of-rotated-log.sh`.
