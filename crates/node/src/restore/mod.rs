@@ -190,7 +190,7 @@ impl Restorer<'_> {
         let log = database.and_then(|it| self.read(|view| choice::own_log(self.caller, view, it)));
         let log = log.filter(|it| self.read(|view| view.lookup(parent.dir.ino, it.name()).is_err()));
         let log = log.as_ref().map(|it| (self.read(|view| goods(view, it)), &it.branch.attrs));
-        self.make(&parent, [(file, &had)].into_iter().chain(log).collect())
+        self.make(&parent, [(file, &had)].into_iter().chain(log).collect(), true)
             .await?
             .pop()
             .map_or(Ok(()), |(_, excuse)| Err(excuse))
@@ -300,7 +300,7 @@ impl Restorer<'_> {
             return Err(DENIED.into());
         }
         let _pin = self.recall(&version.body).await?;
-        self.secure_and_carry_out(plan, [&version.body]).await?;
+        self.secure_and_carry_out(Plan { is_final: true, ..plan }, [&version.body]).await?;
         self.goals.push((path.to_vec(), Goal::Is(target)));
         self.report.restored += 1;
         self.report.altered.extend(is_altered.then(|| self.report.path.clone()));
@@ -382,7 +382,7 @@ impl Restorer<'_> {
             let path = parent.path_of(&name);
             if self.read(|view| view.lookup(parent.dir.ino, &name).is_err()) {
                 let thing = Imported { name: name.clone(), ..self.read(|view| goods(view, old)) };
-                if let Some((_, excuse)) = self.make(parent, vec![(thing, attrs)]).await?.pop() {
+                if let Some((_, excuse)) = self.make(parent, vec![(thing, attrs)], true).await?.pop() {
                     return Err(excuse);
                 }
                 if name != *old.name() {
@@ -409,11 +409,13 @@ impl Restorer<'_> {
             let Contents { files, deleted_dirs, shown_dirs, left_out, has_hidden } =
                 self.read(|view| contents(self.caller, view, &target.dir, &target.predecessors, line));
             left_out.iter().for_each(|(name, excuse)| self.leave_out(&target.path_of(name), excuse));
+            // A batch may end between the parts of a shapefile, which only a common draft keeps together.
+            let is_final = files.len() <= FILES_AT_ONCE;
             for files in files.chunks(FILES_AT_ONCE) {
                 let things = files.iter().map(|(name, old)| {
                     (Imported { name: name.clone(), ..self.read(|view| goods(view, old)) }, &old.branch.attrs)
                 });
-                let excuses = self.make(&target, things.collect()).await?;
+                let excuses = self.make(&target, things.collect(), is_final).await?;
                 self.progress
                     .send_replace(Waiting::Nodes(format!("the restore: {} done", self.report.restored)));
                 for (name, old) in files {
@@ -443,13 +445,16 @@ impl Restorer<'_> {
     }
 
     /// Makes those of `things` that it can, and says why not for each of the others. Each comes with the attributes that it had.
+    /// A final batch is sealed at once: as a draft it could be caught by a backup, and be made a second time.
     async fn make(
         &mut self,
         target: &Destination,
         things: Vec<(Imported, &Attrs)>,
+        is_final: bool,
     ) -> Result<Vec<(Name, String)>, String> {
         let (dir, mut altered) = (&target.dir, Vec::new());
-        let (mut plan, mut excuses, mut pins) = (Plan::default(), Vec::new(), Vec::new());
+        let (mut plan, mut excuses, mut pins) =
+            (Plan { is_final, ..Plan::default() }, Vec::new(), Vec::new());
         for (thing, had) in things {
             let name = thing.name.clone();
             let prepare = async {
@@ -526,8 +531,7 @@ impl Restorer<'_> {
     ) -> Result<(), String> {
         let contents: Vec<_> = bodies.into_iter().filter_map(Body::bytes_apart).collect();
         self.node.site.secure_all(&contents, Purpose::Save).await.map_err(|error| error.to_string())?;
-        // A restored file is no temporary one. As a draft it could be caught by a backup, and be made a second time.
-        self.node.carry_out(self.caller, Plan { is_final: true, ..plan }).await
+        self.node.carry_out(self.caller, plan).await
     }
 
     fn leave_out(&mut self, path: &[Name], excuse: &str) {

@@ -5,7 +5,7 @@
 //! and a [repeat](super::repeat) of any other file is a needless copy.
 
 use std::cell::LazyCell;
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use hawser_model::{Content, Lamport, Moment, ObjectId, Seen};
 use hawser_rules::{Branch, Version};
@@ -30,6 +30,8 @@ struct Losses {
     bytes: HashSet<Content>,
     /// The timestamps of the entries that made them.
     entries: HashSet<Lamport>,
+    /// For each directory that has any of their files, when the first of those came there.
+    oldest_arrivals: HashMap<ObjectId, Lamport>,
 }
 
 impl View<'_> {
@@ -48,10 +50,13 @@ impl View<'_> {
             }
             let saves = self.later_saves(&caught);
             if saves.is_empty() {
-                // Nothing tells where they went. But once history from after the backup has expired, so have they.
+                // Nothing tells where they went. Once history from after the backup has expired, so have they,
+                // unless they went over a neighbour whose save is missing.
                 let last = self.last_id_of(caught.changed.origin);
+                let has_expired = last.is_some_and(|id| hindsight.may_have_forgotten(id));
+                let oldest = losses.oldest_arrivals.get(&caught.face.place.parent);
                 return caught.face.saved_at == DRAFT
-                    && !last.is_some_and(|id| hindsight.may_have_forgotten(id));
+                    && (!has_expired || oldest.is_some_and(|it| *it <= caught.since));
             }
             // With any of those they may have gone on to another file, as a log does that is rotated, and been changed there.
             saves.iter().any(|it| {
@@ -67,6 +72,12 @@ impl View<'_> {
             losses.bytes.insert(bytes);
             let found = self.object(seen.object).and_then(|file| self.find(&file, seen));
             losses.entries.extend(found.map(|it| it.version.lamport));
+            for Branch { place, arrival, .. } in
+                self.object(seen.object).into_iter().flat_map(|it| it.branches)
+            {
+                let oldest = losses.oldest_arrivals.entry(place.parent).or_insert(arrival.lamport);
+                *oldest = arrival.lamport.min(*oldest);
+            }
         }
         losses
     }
