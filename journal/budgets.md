@@ -4,7 +4,7 @@
 
 A site's commands run one at a time, so a long one stops every save. Three did work in proportion to a backlog:
 [a group of held entries](bugs/large-unit-stops-all-saves-as-it-lands.md), [256 entries of any size](bugs/unit-behind-large-file-stops-all-saves.md), and [the records of a replaced folder](bugs/one-rename-stops-all-saves.md).
-The last two only needed counting and a cursor. The first cannot be paged, since a part of a group is a state that nobody had.
+The second only needed counting. The third got a cursor, which [lost records](bugs/tidied-folder-leaves-no-records.md) and is undone; its figures below are of that attempt. The first cannot be paged, since a part of a group is a state that nobody had.
 
 ## Large groups
 
@@ -24,6 +24,7 @@ The clock does not run while the stage also lacks a file's newest version, since
 The limit also bounds the waste. A stage whose old versions take longer than that to cross is given up, with its pins.
 
 **Cost.** A unit whose files were all saved twice crosses twice, one stage at a time. A busy file crosses once for each 512 saves.
+That was too hopeful: a tester saved 300 files ten times each, and [12.6 MB crossed instead of 2.5](bugs/large-unit-crosses-many-times.md). Stages of 4,096 steps would spare such units, and are untried.
 
 ## Measured
 
@@ -49,6 +50,7 @@ We took the test in which both sites replace a file by renames for one of replay
 ## What still has no bound
 
 - A group whose superseded versions do not come within 30 s, and any group below level 6.
+- A rename over a folder opens the records of all the files that it replaces.
 - The removal of a directory lists each held entry that has changed a name directly in it.
 - A tick seals all the drafts that are due: 4,688 rows for 260 of them.
 - A file's lasting records are in its one row.

@@ -2,7 +2,7 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (14)
+## Tried, and still open (15)
 
 - [crossed-folder-moves-make-return-quadratic](crossed-folder-moves-make-return-quadratic.md): Crossed moves of folders made a return quadratic
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
@@ -12,6 +12,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md): A writer cannot be killed while a living program's mapping of its file waits for a silent node
 - [log-opened-otherwise-stays-at-its-site](log-opened-otherwise-stays-at-its-site.md): A log that was opened with O_TRUNC, or got O_APPEND later, stayed at its site
 - [nfs-save-blocks-restore](nfs-save-blocks-restore.md): A file that a workstation has saved through NFS cannot be restored while Ganesha keeps it open
+- [one-rename-stops-all-saves](one-rename-stops-all-saves.md): One rename stops all saves
 - [open-appender-repeats-its-lines](open-appender-repeats-its-lines.md): A program that keeps a log open can leave its lines in both sides of a conflict
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that is paused shows an old version
 - [programs-directory-lock-holds-on-one-node](programs-directory-lock-holds-on-one-node.md): Two nodes can hold the lock on a directory that no shell has opened
@@ -19,7 +20,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 
-## Open, and not reached (85)
+## Open, and not reached (87)
 
 - [adopting-site-calls-old-commits-tentative](adopting-site-calls-old-commits-tentative.md): After a takeover, a site called old commits `tentative` for a while
 - [bind-mount-hides-lost-locks-after-restart](bind-mount-hides-lost-locks-after-restart.md): Bind mount hides lost locks after restart
@@ -47,6 +48,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [gate-that-is-killed-with-its-watchdog-never-ends](gate-that-is-killed-with-its-watchdog-never-ends.md): A gate that is killed with its node and its watchdog can never end
 - [installing-the-release-stops-backups](installing-the-release-stops-backups.md): Installing the release stops backups
 - [killed-sites-backup-rename-empties-name](killed-sites-backup-rename-empties-name.md): A document's name is empty for a moment at other sites, after its writer's site was killed
+- [large-unit-crosses-many-times](large-unit-crosses-many-times.md): Large unit crosses many times
 - [libreoffice-cannot-open-guarded-file](libreoffice-cannot-open-guarded-file.md): Libreoffice cannot open guarded file
 - [libreoffice-reload-leaves-needless-copy](libreoffice-reload-leaves-needless-copy.md): Reloading in LibreOffice leaves a needless copy
 - [lock-losers-close-takes-the-name](lock-losers-close-takes-the-name.md): Lock losers close takes the name
@@ -101,13 +103,14 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [staged-write-takes-time-back](staged-write-takes-time-back.md): Staged write takes time back
 - [stale-editor-that-reads-own-header-back-leaves-no-copy](stale-editor-that-reads-own-header-back-leaves-no-copy.md): A stale editor that reads its own header back leaves no copy
 - [survivors-saves-go-to-dead-nodes-copy](survivors-saves-go-to-dead-nodes-copy.md): Survivors saves go to dead nodes copy
+- [tag-brings-deleted-file-back-readable](tag-brings-deleted-file-back-readable.md): A tag brings a deleted file back, readable
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [undoing-a-restore-finds-no-conflict-copy](undoing-a-restore-finds-no-conflict-copy.md): Undoing a restore finds no conflict copy
 - [unit-below-its-level-says-it-holds](unit-below-its-level-says-it-holds.md): Unit below its level says it holds
 - [unreadable-object-is-never-repaired](unreadable-object-is-never-repaired.md): Unreadable object is never repaired
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (1057)
+## Fixed (1063)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -323,6 +326,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [fchmod-on-old-handle-is-dropped](fchmod-on-old-handle-is-dropped.md): `fchmod` on a file that another site had replaced was dropped
 - [fetch-of-database-shows-nothing](fetch-of-database-shows-nothing.md): `fetch` of a database succeeded and left the old one in sight
 - [fetch-passes-over-old-revision](fetch-passes-over-old-revision.md): `fetch` of an old revision succeeds without fetching the new one
+- [fetch-waits-for-another-folders-stage](fetch-waits-for-another-folders-stage.md): Fetch waits for another folder's stage
 - [file-deleted-through-samba-returns-without-streams](file-deleted-through-samba-returns-without-streams.md): A file that was deleted through Samba was restored without its streams
 - [file-named-journal-is-overwritten-without-record](file-named-journal-is-overwritten-without-record.md): File named journal is overwritten without record
 - [file-named-journal-is-passed-over-by-wait](file-named-journal-is-passed-over-by-wait.md): A file called NAME-journal stays aboard, and wait passes over it
@@ -527,10 +531,12 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [mirror-brings-lost-file-back-in-the-open](mirror-brings-lost-file-back-in-the-open.md): A mirror brings a lost file back where the source no longer has it
 - [mirror-closes-another-sites-conflict-copy](mirror-closes-another-sites-conflict-copy.md): A mirror closes another site's conflict copy
 - [mirror-closes-moved-file-that-both-edited](mirror-closes-moved-file-that-both-edited.md): A mirror closes a moved file that both sides have edited
+- [mirror-edits-open-file-whose-source-was-closed](mirror-edits-open-file-whose-source-was-closed.md): A mirror edits an open file whose source has been closed
 - [mirror-empties-folder-that-it-says-stays](mirror-empties-folder-that-it-says-stays.md): A mirror emptied a folder that it said would stay
 - [mirror-empties-moved-folder-that-has-a-note](mirror-empties-moved-folder-that-has-a-note.md): A mirror empties a moved folder if anything is left in it at the source
 - [mirror-empties-tree-for-disk-with-lost-and-found](mirror-empties-tree-for-disk-with-lost-and-found.md): A wrong disk with `lost+found` emptied the mirrored tree
 - [mirror-from-old-disk-keeps-what-source-closed](mirror-from-old-disk-keeps-what-source-closed.md): If the node that runs `import --mirror` is put back from an old disk, later passes can leave open what the source has closed
+- [mirror-keeps-stale-branch-in-moved-repository](mirror-keeps-stale-branch-in-moved-repository.md): A mirror keeps a stale branch in a moved repository
 - [mirror-locks-team-out-of-its-folder](mirror-locks-team-out-of-its-folder.md): A mirror locks a team out of its folder
 - [mirror-moves-database-from-its-log](mirror-moves-database-from-its-log.md): A mirror moved an open database away from its log
 - [mirror-moves-secrets-to-folders-owner](mirror-moves-secrets-to-folders-owner.md): A mirror shows a folder's owner what was deleted before they could reach it
@@ -547,6 +553,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [mistyped-log-level-silences-every-error](mistyped-log-level-silences-every-error.md): A mistyped log level silenced every error
 - [mount-over-data-directory-hangs](mount-over-data-directory-hangs.md): A node that was mounted over its own data hung
 - [move-beside-copy-waits-for-absent-vessel](move-beside-copy-waits-for-absent-vessel.md): If a file has a conflict copy, an absent vessel's edit still hides an office's move of it
+- [move-just-before-rename-arrives-leaves-backup-open](move-just-before-rename-arrives-leaves-backup-open.md): A move just before a rename arrives leaves the backup open
 - [move-over-a-file-deletes-its-copy](move-over-a-file-deletes-its-copy.md): Moving an old file over a name deleted a conflict copy of that name
 - [move-over-a-file-hides-its-name](move-over-a-file-hides-its-name.md): After `mv new old`, a site that lacked the new bytes showed neither
 - [move-over-a-file-passes-for-roots-delete](move-over-a-file-passes-for-roots-delete.md): A move over a file passed for root's delete
@@ -614,7 +621,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [one-misread-condemns-lone-node](one-misread-condemns-lone-node.md): One misread condemns lone node
 - [one-move-sends-shared-folder-to-quarantine](one-move-sends-shared-folder-to-quarantine.md): One move sends a team's folder to Quarantine/
 - [one-overlap-makes-copies-for-ever](one-overlap-makes-copies-for-ever.md): After one overlap, every patch made another conflict copy
-- [one-rename-stops-all-saves](one-rename-stops-all-saves.md): One rename stopped all saves
 - [one-site-makes-needless-copy](one-site-makes-needless-copy.md): Two programs at one site make a conflict copy, though no other site has changed the file meanwhile
 - [open-copy-is-published-early](open-copy-is-published-early.md): What a program has written to a conflict copy can reach other sites while it is still open
 - [open-deleted-file-loses-its-bytes](open-deleted-file-loses-its-bytes.md): Reads of an open file failed once it was deleted, if its node lacked the bytes
@@ -823,6 +829,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restore-leaves-out-young-links-and-empty-files](restore-leaves-out-young-links-and-empty-files.md): A restore leaves out young links and empty files in silence
 - [restore-locks-team-out-in-silence](restore-locks-team-out-in-silence.md): A restore locks the team out of a file in silence
 - [restore-merges-private-directory](restore-merges-private-directory.md): `restore` merged a private directory into an open one of the same name
+- [restore-of-large-folder-splits-unit](restore-of-large-folder-splits-unit.md): The restore of a large folder splits a shapefile, or a database from its log
 - [restore-overwrites-running-program](restore-overwrites-running-program.md): `restore --version` overwrites a program that is running
 - [restore-passes-over-short-lived-file](restore-passes-over-short-lived-file.md): A file that lived for under 2 s is not in the history, and `restore` brings back the one before it
 - [restore-puts-old-log-beside-replaced-database](restore-puts-old-log-beside-replaced-database.md): A restore put an old log beside a database that had been copied over with its date
@@ -852,6 +859,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [restored-rename-to-backup-leaves-record](restored-rename-to-backup-leaves-record.md): A restored site listed a conflict with itself, over a file that nobody had touched again
 - [restored-site-copies-draft-that-it-overwrites](restored-site-copies-draft-that-it-overwrites.md): A restored site's new save became a conflict copy of the one that it had overwritten
 - [restored-site-drops-draft-of-dismissed-loss](restored-site-drops-draft-of-dismissed-loss.md): A restored site drops a save that only its backup has, if the record of that loss has been dismissed
+- [restored-site-drops-draft-of-rotated-log](restored-site-drops-draft-of-rotated-log.md): A restored site drops the last bytes of a log that was rotated
 - [restored-site-drops-file-that-moved-back](restored-site-drops-file-that-moved-back.md): A restored site deleted a new file that had been moved and moved back
 - [restored-site-goes-back-to-version-that-record-keeps](restored-site-goes-back-to-version-that-record-keeps.md): A restored site goes back to an older version that a lasting record keeps
 - [restored-site-hides-its-forgotten-save](restored-site-hides-its-forgotten-save.md): A restored site stopped showing its own save until a fork landed
@@ -1092,6 +1100,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [temporary-files-make-restore-revive-old-deletes](temporary-files-make-restore-revive-old-deletes.md): `restore` of a folder in which temporary files came and went also brings back what was deleted long before
 - [third-node-gives-up-its-turn](third-node-gives-up-its-turn.md): A program gave up on a database although the nodes were taking turns
 - [three-jobs-overwriting-leave-copies](three-jobs-overwriting-leave-copies.md): Jobs that each overwrite a whole file leave conflict copies
+- [tidied-folder-leaves-no-records](tidied-folder-leaves-no-records.md): Tidied folder leaves no records
 - [token-just-after-recovery-is-refused](token-just-after-recovery-is-refused.md): A token that is issued just after a recovery is refused
 - [torn-journal-block-stops-lone-node](torn-journal-block-stops-lone-node.md): After a power cut a site's only node never starts again
 - [touch-joins-anothers-writes](touch-joins-anothers-writes.md): `touch` on a file that another program was writing returned before it was durable

@@ -1,5 +1,5 @@
 # A restored site drops the last bytes of a log that was rotated
-Status: open
+Status: fixed
 
 **Found by** a tester, who read the fix to [unrelated-loss-repeats-caught-saves](unrelated-loss-repeats-caught-saves.md). That fix brought it in.
 **How it showed.** A backup caught an open log. The log grew and was closed, and some seconds later it was renamed to `log.1`, with a new file under its name. The disk was lost before the bytes
@@ -14,4 +14,7 @@ The same happens with `log.bak` and `log~`, and with a rename over another file 
 A second way needs history from after the backup to have expired. A caught temporary file that grew and was renamed over its document is then dropped, although that save is missing:
 the expiry of any version is taken for the expiry of this one.
 
+**Fix.** Every later save of the file counts, by its entry and by its bytes. A file that has none is kept, even after history has expired, if an older file of its folder has a missing version.
+Taking the whole rule out was the other option, and would have brought back the needless copies that fail the checker.
+**Left,** by reading: once history has expired, bytes that went on to a file in another folder, or to a new one, are not traced.
 **Test.** `tests/defects/recovery/restored-site-drops-draft-of-rotated-log.sh`.
