@@ -18,7 +18,7 @@ S=$(mnt skarv-1) B=$(mnt bergen-1)
 must lab cut skarv
 must mkdir "$B/survey"
 control && notes=10 || notes=63
-for note in $(seq $notes); do echo "$note" >"$B/survey/a$note"; done
+for note in $(seq "$notes"); do echo "$note" >"$B/survey/a$note"; done
 for part in dbf shx; do must save "$B/survey/map.$part" "$part"; done
 # This takes the link over four minutes.
 must dd if=/dev/urandom of="$B/survey/map.shp" bs=1M count=32 conv=fsync status=none
