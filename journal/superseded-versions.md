@@ -39,3 +39,8 @@ One run of `hawser-bench --seed 11 fleet --sites 2 --files 4000 --operations 240
 
 So a link that was always full would still take 1.18 floors, and filling it during the replay could gain 0.08 at most. It would be filled with versions that may yet be superseded, and
 [holding those back](return-to-a-fleet.md) was the largest gain in larger fleets. It was not tried. The target of 1.1 needs fewer bytes, and the sender's refusal above is the next thing to build.
+
+## A cost that a tester found
+
+A vessel saved 20 MB, then 60,000 names, then 20 MB again, and sailed half-way at 10 Mbit/s. Before, the office had the first version after 21 MB and the last after 42.
+Now it has the last after 27 MB, but between 21 and 27 it has neither, and shows the file from before the voyage. That is one run of each.

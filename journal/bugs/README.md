@@ -110,7 +110,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unreadable-object-is-never-repaired](unreadable-object-is-never-repaired.md): Unreadable object is never repaired
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (1063)
+## Fixed (1065)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -485,6 +485,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [lone-nodes-unlock-skips-mapped-pages](lone-nodes-unlock-skips-mapped-pages.md): On a site of one node, an unlock finishes a file without its mapped pages
 - [lone-writers-backup-gets-a-copy](lone-writers-backup-gets-a-copy.md): After a crash, the backup of a file that only one program saves can get a conflict copy
 - [long-backlog-hides-backed-up-file](long-backlog-hides-backed-up-file.md): While hundreds of files are incoming, a site shows neither a file nor the backup that it has become
+- [long-backlog-in-unit-stops-saves-below-level-6](long-backlog-in-unit-stops-saves-below-level-6.md): A long backlog in a unit stops saves below level 6
 - [long-first-turn-uses-up-the-wait](long-first-turn-uses-up-the-wait.md): After one long turn at a database, a program gave up during a second
 - [losing-rivals-word-takes-commit-back](losing-rivals-word-takes-commit-back.md): After rival takeovers and a handover, a committed version was tentative again
 - [lossy-link-is-closed-for-too-many-gaps](lossy-link-is-closed-for-too-many-gaps.md): A fast link that loses a fifth of its packets is closed again and again
@@ -681,6 +682,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [pause-undoes-closed-truncation](pause-undoes-closed-truncation.md): After a pause, a file that was emptied and closed had its old bytes again
 - [pause-unprotects-running-program](pause-unprotects-running-program.md): After a pause of its node a running program can be overwritten
 - [paused-link-passes-for-absent-bytes](paused-link-passes-for-absent-bytes.md): A paused link passes for a site that lacks the bytes
+- [paused-node-grants-lock-that-another-holds](paused-node-grants-lock-that-another-holds.md): A paused node grants a lock that another node holds
 - [paused-node-overwrites-saved-line](paused-node-overwrites-saved-line.md): After a pause, a seek found the old end of a file
 - [paused-node-reads-old-version](paused-node-reads-old-version.md): After a pause, an open file read as it had been
 - [paused-node-sends-old-version](paused-node-sends-old-version.md): `sendfile` on a paused node sends an old version

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hawser_model::{Content, ObjectId, Place, Seen, SiteId};
+use hawser_model::{Content, Level, ObjectId, Place, Seen, SiteId};
 use hawser_replica::Horizon;
 use hawser_site::{Site, View};
 use hawser_tree::{Event, Relative, Want};
@@ -110,7 +110,9 @@ impl Driver {
             let horizon = self.horizon.borrow_and_update().clone();
             self.puller.handle_horizon(&horizon);
             let authors = self.log_first.handle_shortfall(now, horizon.shortfall_of(&view.log()));
-            let long = self.log_first.long_among(&authors, &horizon);
+            let mut long = self.log_first.long_among(&authors, &horizon);
+            // Waiting makes one group of a unit's whole backlog, which without stages would stop all saves as it is shown.
+            long.retain(|_| view.tree().level() >= Level::STAGED_GROUPS);
             self.puller.handle_entries_coming(authors, long);
         }
         self.follow_rules(&view);
