@@ -6,4 +6,4 @@ Status: fixed
 **Harm.** Hang, and a wrong answer.
 **Cause.** `hurry` waits while `is_admitting`, which counts the deadlines of the whole site.
 **Fix.** A fetch waits for stages only while an entry that changes its own path is held.
-**Test.** `tests/defects/limits/fetch-waits-for-another-folders-stage.sh`, which is expected to fail.
+**Test.** `tests/defects/limits/fetch-waits-for-another-folders-stage.sh`.

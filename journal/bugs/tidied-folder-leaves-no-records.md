@@ -6,4 +6,4 @@ Status: fixed
 **Harm.** Loss, once the history has ended.
 **Cause.** `settle_some` leaves all but 512 routes to ticks, which judge the tree as it is by then. They follow only the top folder.
 **Fix.** The paging is undone, and [one rename stops all saves](one-rename-stops-all-saves.md) again. Finishing the rest before each local call beneath the folder would have left other sites' changes there.
-**Test.** `tests/defects/limits/tidied-folder-leaves-no-records.sh`, which is expected to fail.
+**Test.** `tests/defects/limits/tidied-folder-leaves-no-records.sh`.
