@@ -273,12 +273,7 @@ impl Pass {
     }
 
     /// Whether its move at the source has put it behind a barrier that `shown` is not behind.
-    pub(super) fn has_been_put_away(
-        &self,
-        known: &Thing,
-        thing: &Thing,
-        shown: &Item,
-    ) -> Result<bool, Error> {
+    fn has_been_put_away(&self, known: &Thing, thing: &Thing, shown: &Item) -> Result<bool, Error> {
         let rows = self.stage.view();
         let view = rows.tree();
         let way = std::iter::successors(view.locate(shown.ino), |at| view.locate(at.dir));

@@ -88,8 +88,6 @@ struct Pass {
     queue: Vec<Step>,
     /// The things that it has found under other names, and so never removes.
     moved: HashSet<u64>,
-    /// The things that stay in a moved directory, though the source has taken them out of it.
-    left_behind: HashSet<u64>,
     /// The directories that the source has [cleared](clearing), once all of it has been listed.
     emptied: HashSet<u64>,
     /// The directories that it has added. Each stands for all in it.
@@ -166,7 +164,7 @@ impl Pass {
         }
         let returned = rows.log().own_entries_returned();
         let trust = memory.tally()?.map_or(Trust::Sound, |(tally, witness)| tally.trust(&witness, &rows));
-        let (ledger, queue, moved, left_behind, emptied, added, openings, is_counted) = Default::default();
+        let (ledger, queue, moved, emptied, added, openings, is_counted) = Default::default();
         let above = Attrs::new(0o755, owner.0, owner.1);
         Ok(Self {
             stage,
@@ -176,7 +174,6 @@ impl Pass {
             ledger,
             queue,
             moved,
-            left_behind,
             emptied,
             added,
             openings,

@@ -49,8 +49,7 @@ impl Pass {
         let mut pending = vec![Pending { path: path.to_owned(), known, is_moved_along, is_emptied: false }];
         // For each directory that is being emptied, what is to go from it.
         let mut going = HashMap::<u64, Vec<(u64, PathBuf)>>::new();
-        while let Some(mut next) = pending.pop() {
-            next.is_moved_along |= self.left_behind.contains(&next.known.id);
+        while let Some(next) = pending.pop() {
             if self.moved.contains(&next.known.id) {
                 continue;
             } else if next.known.body.is_directory() && !next.is_emptied {
@@ -115,17 +114,6 @@ impl Pass {
             step.subject = Some(shown);
         }
         Ok(Some(step))
-    }
-
-    /// Whether `known` stays in the moved directory that the source has taken it out of, while `now` is added as a new thing.
-    /// So the source's later edits go where the source has the file, and are as closed as it is there.
-    pub(super) fn leave_behind(&mut self, known: &Thing, now: &Thing) -> Result<bool, Error> {
-        let Some(shown) = self.shown(known)? else { return Ok(false) };
-        let stays = self.leaves_moved_directory(known, now)?
-            && self.unmoved(known, &shown)?.is_some()
-            && !self.has_been_put_away(known, now, &shown)?;
-        self.left_behind.extend(stays.then_some(known.id));
-        Ok(stays)
     }
 
     /// Whether the source has moved `known` out of a directory that has been moved in the tree, and so took it along.

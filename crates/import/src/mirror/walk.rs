@@ -161,9 +161,6 @@ impl Walk<'_> {
         } else if known.is_none() {
             known = self.former_self(&thing, &handle)?.or_else(|| self.other_spelling(&thing));
             handle.check_loan()?;
-            if known.as_ref().map_or(Ok(false), |known| self.pass.leave_behind(known, &thing))? {
-                known = None;
-            }
             if let Some(known) = &mut known {
                 self.pass.moved.insert(known.id);
                 // What is not shown could not be moved.
