@@ -2,7 +2,7 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (15)
+## Tried, and still open (16)
 
 - [crossed-folder-moves-make-return-quadratic](crossed-folder-moves-make-return-quadratic.md): Crossed moves of folders made a return quadratic
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
@@ -11,6 +11,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [hidden-append-by-flag-is-misplaced](hidden-append-by-flag-is-misplaced.md): A node that cannot look at a program puts its appends by `RWF_APPEND` in conflict copies
 - [killed-writer-waits-behind-mapping](killed-writer-waits-behind-mapping.md): A writer cannot be killed while a living program's mapping of its file waits for a silent node
 - [log-opened-otherwise-stays-at-its-site](log-opened-otherwise-stays-at-its-site.md): A log that was opened with O_TRUNC, or got O_APPEND later, stayed at its site
+- [mirror-edits-open-file-whose-source-was-closed](mirror-edits-open-file-whose-source-was-closed.md): A mirror edits an open file whose source has been closed
 - [nfs-save-blocks-restore](nfs-save-blocks-restore.md): A file that a workstation has saved through NFS cannot be restored while Ganesha keeps it open
 - [one-rename-stops-all-saves](one-rename-stops-all-saves.md): One rename stops all saves
 - [open-appender-repeats-its-lines](open-appender-repeats-its-lines.md): A program that keeps a log open can leave its lines in both sides of a conflict
@@ -110,7 +111,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [unreadable-object-is-never-repaired](unreadable-object-is-never-repaired.md): Unreadable object is never repaired
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (1065)
+## Fixed (1067)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -418,6 +419,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [interrupted-backup-restore-leaves-half-a-file](interrupted-backup-restore-leaves-half-a-file.md): An interrupted restore left half a file under its name
 - [interrupted-going-back-leaves-file-set-aside](interrupted-going-back-leaves-file-set-aside.md): An interrupted going back leaves a file set aside for good
 - [interrupted-index-rebuild-loses-whole-file](interrupted-index-rebuild-loses-whole-file.md): A stop during a rebuild of the content index cost a damaged file all of its bytes
+- [interrupted-mirror-deletes-from-moved-folder](interrupted-mirror-deletes-from-moved-folder.md): An interrupted mirror deletes from a moved folder
 - [interrupted-rebuild-cannot-be-run-again](interrupted-rebuild-cannot-be-run-again.md): An interrupted rebuild could not be run again
 - [interrupted-restore-leaves-no-trace-in-console](interrupted-restore-leaves-no-trace-in-console.md): A restore that was broken off left no record and no button
 - [interrupted-truncation-cuts-later-lines](interrupted-truncation-cuts-later-lines.md): An interrupted truncation cuts lines that were written after it
@@ -532,7 +534,8 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [mirror-brings-lost-file-back-in-the-open](mirror-brings-lost-file-back-in-the-open.md): A mirror brings a lost file back where the source no longer has it
 - [mirror-closes-another-sites-conflict-copy](mirror-closes-another-sites-conflict-copy.md): A mirror closes another site's conflict copy
 - [mirror-closes-moved-file-that-both-edited](mirror-closes-moved-file-that-both-edited.md): A mirror closes a moved file that both sides have edited
-- [mirror-edits-open-file-whose-source-was-closed](mirror-edits-open-file-whose-source-was-closed.md): A mirror edits an open file whose source has been closed
+- [mirror-copies-closed-file-into-the-open](mirror-copies-closed-file-into-the-open.md): A mirror copies a closed file into the open
+- [mirror-doubles-file-that-source-moves-back](mirror-doubles-file-that-source-moves-back.md): A mirror doubles a file that the source moves back
 - [mirror-empties-folder-that-it-says-stays](mirror-empties-folder-that-it-says-stays.md): A mirror emptied a folder that it said would stay
 - [mirror-empties-moved-folder-that-has-a-note](mirror-empties-moved-folder-that-has-a-note.md): A mirror empties a moved folder if anything is left in it at the source
 - [mirror-empties-tree-for-disk-with-lost-and-found](mirror-empties-tree-for-disk-with-lost-and-found.md): A wrong disk with `lost+found` emptied the mirrored tree
