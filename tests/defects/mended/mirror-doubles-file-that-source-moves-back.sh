@@ -26,5 +26,5 @@ must within 120 mirror
 must save "$OLD/team/pay" raised
 must within 120 mirror
 
-[ "$(cat "$M/archive/design/pay")" = raised ] || shows "pay lacks the edit, in [$(ls -m "$M/archive/design" | xargs)]"
+[ "$(cat "$M/archive/design/pay")" = raised ] || shows "pay lacks the edit, in [$(ls -m -w 0 "$M/archive/design")]"
 holds
