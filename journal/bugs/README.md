@@ -21,7 +21,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 
-## Open, and not reached (87)
+## Open, and not reached (88)
 
 - [adopting-site-calls-old-commits-tentative](adopting-site-calls-old-commits-tentative.md): After a takeover, a site called old commits `tentative` for a while
 - [bind-mount-hides-lost-locks-after-restart](bind-mount-hides-lost-locks-after-restart.md): Bind mount hides lost locks after restart
@@ -59,6 +59,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [many-revisions-leave-neither-version](many-revisions-leave-neither-version.md): Many revisions leave neither version
 - [merged-folder-is-two-units](merged-folder-is-two-units.md): Merged folder is two units
 - [mirror-breaks-git-repository](mirror-breaks-git-repository.md): Mirror breaks git repository
+- [mirror-deletes-from-hidden-folder-of-cleared-one](mirror-deletes-from-hidden-folder-of-cleared-one.md): A mirror deletes from a hidden folder of a cleared one
 - [moved-folder-comes-back-empty](moved-folder-comes-back-empty.md): Moved folder comes back empty
 - [new-leaders-at-both-ends-never-link](new-leaders-at-both-ends-never-link.md): Two sites never link if each is led by a node that the other has not heard of
 - [nfs-change-of-case-is-skipped](nfs-change-of-case-is-skipped.md): Nfs change of case is skipped

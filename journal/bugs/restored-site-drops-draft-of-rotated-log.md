@@ -17,4 +17,4 @@ the expiry of any version is taken for the expiry of this one.
 **Fix.** Every later save of the file counts, by its entry and by its bytes. A file that has none is kept, even after history has expired, if an older file of its folder has a missing version.
 Taking the whole rule out was the other option, and would have brought back the needless copies that fail the checker.
 **Left,** by reading: once history has expired, bytes that went on to a file in another folder, or to a new one, are not traced.
-**Test.** `tests/defects/recovery/restored-site-drops-draft-of-rotated-log.sh`.
+**Test.** `tests/defects/recovery/restored-site-drops-draft-of-rotated-log.sh` and `tests/defects/mended/restored-site-drops-temporary-file-once-history-expires.sh`.
