@@ -63,3 +63,32 @@ It judged no Samba, NFS, tool or upgrade.
 - `wait --site` at an office succeeded while that vessel still showed a locked shapefile's old parts.
 - The `seed` of 0.3.0 panics on data of level 6, and its `backup prune` runs on such backups.
 - Not tried: NFS, `--windows-acls`, Samba 4.22, streams on a full disk, mirrors and buckets across the upgrade, and a site of two releases under load.
+
+## Of the work on speed
+
+Seven testers had 10 to 30 minutes each, on an overloaded machine. Classes are model-labelled.
+
+| Of | Finds | Caused by the change | Fixed | Open |
+|---|---|---|---|---|
+| Replay, and the work beneath it | 1 stall, with no script | 1 | 1 | |
+| Budgets and bounded replay | 3 | 3 | 2, one by undoing its change | 1 cost in bytes |
+| Rounds of locks, and mappings | 1 | 1 | 1 | |
+| Kept reports, and superseded versions | 0 | | | |
+| The fixes of losses | 4 | 4 | 2 | 2 holes |
+| The fixes of the checker's two failures | 3 | 3 | 3 | |
+| The mends of all those | 4 | 3 | 3, by undoing that mend | 1 loss |
+
+Three changes stay against their testers' advice. [A delete that gives way to a tag](bugs/tag-brings-deleted-file-back-readable.md) and [a file that stays in a moved folder](bugs/mirror-edits-open-file-whose-source-was-closed.md)
+each end a loss and open a hole. [Stages](bugs/large-unit-crosses-many-times.md) end a stall and cost bytes. The mends of locks, fetches, backups and restores were read by a tester, who tried no variations of them.
+
+### Leads
+
+- A large unit in a long backlog at level 6: a stage's pins may queue behind the small files. They also count toward a link's budget.
+- The 50,000 changes of a long log are counted in timestamps, so the short backlog of a site that has long been quiet counts too.
+- A writer starves among six readers that loop on a database with a rollback journal, as it did before.
+- When a spare range ends, a connection in WAL mode may lose its place in the queue.
+- `ls -l` in `.hawser/unread` is quadratic for one file with thousands of records.
+- After a restore or a mirror's pass, `.git/COMMIT_EDITMSG` can get a needless lasting record.
+- A restore of over 64 files is a draft, which a backup can catch and repeat.
+- The simulator's seeds 500478, 77100149, 77100265 and 9007199255441177 fail, as they did before this work. They are not traced.
+- Not tried: full disks and power cuts in mid-replay, a mapped reader whose node is killed, and the new locks through Samba or NFS.

@@ -1,14 +1,22 @@
 # Unfinished work
 
-[Known losses and wrong answers](../../README.md#known-issues) remain. Rank 1 of [the list](../bugs-at-a7fbd9a3.md#the-order) is done, and [the table of where the time goes](../where-the-time-goes.md) is made, at a tenth of the full size. Next:
+[Known losses and wrong answers](../../README.md#known-issues) remain. Rank 1 of [the list](../bugs-at-a7fbd9a3.md#the-order) is done. Next:
 
-- The losses and holes that [the latest testers](../testers.md#since-030) found, and the two regressions of closed backups. Then rank 2.
-- Tests for the known issues that have none, and tests that count the work of the stalls in `tools/bench/stalls`.
-- Random checks against stock Samba and ext4. Those that exist compare with a model.
-- The checker's short seeds ten times in a row on a quiet machine, and a whole run that passes on a nearly full disk.
-- 100,000 new seeds of the simulator, with some at level 5 and some that raise the level. Of about 3,700 with units, 8 failed, three of them from [carried versions](../carried-versions.md).
+- Lost exclusions and the dead waiter's lock, which are seven of the eight losses that have scripts. Then the holes, two of which [came with fixes](../testers.md#of-the-work-on-speed).
+- Replay in bulk, which is not built: the log first, and then large batches by object. [What stands in the way](../long-log.md) is measured, and so are [the bytes that an entry writes](../beneath-execution.md).
+- An import as fast as at 0ec16ca0, cheaper records of unread work, and [the commands that have no budget](../budgets.md#what-still-has-no-bound).
+- The three hard cases at full size under faults, and the stalls at a million files.
+- Tests for the known issues that have none. Random checks against stock Samba and ext4: those that exist compare with a model.
+- The checker's survey gives [any tentative conflict copy](../test-changes.md) a second wait. It should note the copies before the fleet settles, and spare only later ones.
+- A whole run that passes on a nearly full disk.
+- 100,000 new seeds of the simulator, with some at level 5 and some that raise the level.
 
-`kernel-hooks.patch` applies to a7acb7f7. It is [a cure by BPF](../hooks.md) that the test machine's kernel refused to load. Keep it, and do not merge it. Its other parts have landed.
+| Patch | State |
+|---|---|
+| `idle-pins.patch` | Ends two listed bugs of conflict copies. It has passed the simulator and a reader, and needs a tester |
+| `paged-records.patch` | Ends the stall of one large rename, but [loses records](../bugs/tidied-folder-leaves-no-records.md) |
+| `later-compaction.patch` | Spares a follower 15% of its bytes, and no time. Untested on full disks |
+| `kernel-hooks.patch` | [A cure by BPF](../hooks.md) that the test machine's kernel refused to load. It applies to a7acb7f7. Keep it, and do not merge it |
 
 ## What the replacements still owe
 
@@ -20,7 +28,7 @@
 - **Tools:** K55, the rest of K61, and the ports of K54 and K86.
 - **Samba:** each save takes more rounds of the site log, which nobody has timed. The kernel's cures are untimed too.
 - **Proof:** the scripts that take any error for a refusal, the controls, five whole runs in a row, and a whole run in 30 minutes. [The last check](../promise-checker.md#the-last-check) failed 13 of 50 seeds, and the audit 9 of 30.
-  The likeliest chance failure of a whole run is a commit of SQLite that takes over 10 s in the checker's short seeds. It needs some twenty rounds of the site log, and the cure is fewer.
+  The likeliest chance failure of a whole run is a commit of SQLite that takes over 10 s in the checker's short seeds. It still needs [eleven rounds](../rounds-of-a-commit.md) of the site log.
 
 ## Built once, and not kept
 
