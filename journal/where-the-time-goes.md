@@ -7,6 +7,8 @@ what a vessel would wait for if each node had a machine of its own, with a tree 
 
 Six machines of eight cores are the fewest that can say: three nodes a site, and two sites.
 
+The second run asks the same after [larger slices and landing once](long-log.md), and [less work beneath execution](beneath-execution.md): do their gains hold on separate machines and a tree ten times as large, and what sets the pace now?
+
 ## The run
 
 **This is not the full size.** It has a tenth of the 30 million files and a fifth of the ten million operations ashore, and all 200,000 at sea. It was the largest that could be prepared in the time at hand.
