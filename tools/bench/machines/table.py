@@ -35,7 +35,7 @@ def print_phases(machines: list[Machine]) -> None:
     for site in "shore", "vessel":
         for tenths in 0, 5, 10:
             print_phase(f"{site} shows {tenths}0% of the other's work", [it["phases"][f"shows {tenths}0%"] for it in machines if it["site"] == site])
-    for phase in "committed", "readable":
+    for phase in "committed", "readable", "landed":
         print_phase(f"All is {phase}", [it["phases"][phase] for it in machines])
 
 
@@ -62,7 +62,7 @@ def main() -> None:
     if not machines:
         sys.exit(__doc__)
     names = [f"{it['site']}, {it['role']}" for it in machines]
-    until = quantile([it["phases"]["readable"] for it in machines], 0.9)
+    until = quantile([it["phases"]["landed"] for it in machines], 0.9)
     print_phases(machines)
     grown = [growth(it, "counters", until) for it in machines]
     print_shares(f"The cores, in the first {until:.0f} s", names, list(map(cores, grown)))
