@@ -79,3 +79,26 @@ The profile is flat: the rules are 1% of it, and no function has more than the a
 About 28 µs are in order, which caps this machine at 36,000 entries a second, and at about 45,000 with the last two changes. Replay by object would share a record's cost among a file's entries,
 but a slice of 2,048 already has about 0.8 objects an entry and the whole log about 0.3. So it could spare at most two thirds of the second, fourth and seventh rows, and nothing of the first.
 90,000 a second needs that, and also the first row on a thread of its own, a slice ahead of the replay.
+
+## Beside the last release
+
+The build is 590a8343, which also has [the work beneath execution](beneath-execution.md). The other is a7fbd9a3 (0.3.0), with the same `replay/fleet.rs` and `replay/replica.rs`.
+They ran in turn, three times each, on a machine of 32 cores. These two commands ran side by side, the first on eight cores and a virtual disk, and the second on four cores with its disks in memory.
+
+    hawser-bench --seed 9411 replay --nodes 3 --saving --files 150000 --shore 200000 --vessel 20000
+    hawser-bench --seed 9412 fleet --sites 2 --files 4000 --operations 24000
+
+| | 0.3.0 | The new build |
+|---|---|---|
+| `replay`: until all has landed, s | 27.6, 26.9, 28.4 | Ended, **21.4**, ended |
+| Operations a second | 7,700 to 8,200 | 10,300 |
+| Processor time of the vessel's three nodes, s | 127 to 134 | 96 |
+| Their peak memory, MB | 757 to 793 | 921 |
+| A save aboard, ms: median; p99; longest | 17 to 19; 42 to 56; 51 to 64 | 27; 71; 169 |
+| `fleet`: floors of 61.6 s | 1.211, 1.249, 1.231 | 1.237, 1.225, 1.24 |
+| The slowest small save to the vessel, s | 8.6, 10.1, 10.8 | 9.6, 11.1, ended |
+| The vessel's peak memory, MB | 367 to 387 | 405, 419, ended |
+
+**Only one of the new build's three replays finished, so its 1.3 times is one run.** We had allowed 170 s for a command, which left too little to spare. In the other two, the machine waited 56 and 63 s for its host's processors, against 0.2 s
+in the four other runs. Preparing took about 30 s longer, and they were ended at most 31 s into the timed part. A stall of the product in that part is therefore not ruled out.
+`replay` compared the six nodes' digests, and read no bytes but people's saves. `fleet` checked every byte, except in the new build's third run, which was ended during the check. The slow link is as fast as it was.
