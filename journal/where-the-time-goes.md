@@ -72,7 +72,7 @@ The log's progress is read from empty files, which need no bytes. Other small fi
 
 ### Why the last were last, and what stands in the way
 
-**More work,** as before. Shore was done after 18 s. No follower was more than 0.3 s from its leader until all was readable, and there was no fault or change of leader. The vessel's leader has three phases, one after the other:
+**More work,** as before. Shore was done after 18 s. No follower was more than 0.4 s from its leader until all was readable, and there was no fault or change of leader. The vessel's leader has three phases, one after the other:
 
 | | Seconds | Processor, s | Of that, the executing thread | Written, GB | The largest shares of ten seconds of call graphs, which overlap |
 |---|---|---|---|---|---|
