@@ -94,3 +94,10 @@ Three stories showed in a partial run at a load of 300 to 700, and held in the w
 **`NoWaiting` on a crowded machine is not mended.** Each accusation that was read was of an SQLite call with a rollback journal, and the longest wait of a run was up to three times the limit.
 In two such runs a plain save took 0.4 to 0.7 s in the median, and a commit 0.6 to 1.5 s, but a tenth of the commits took over 7 s. Some ended with `SQLITE_BUSY` after 13 s, though their timeout is 1 s.
 A guess, which was not tested: SQLite counts only its own sleeps against that timeout, and so tries about 18 times. Each try takes and gives up locks, in rounds of the site log. Tries that need no round would then cut the tail.
+
+## After the work on speed
+
+CI refused a27c5cdf for two chance failures of the checker: [a restore that a backup had caught](bugs/unrelated-loss-repeats-caught-saves.md), and [a copy that was made during a wait](bugs/wait-ends-before-strayed-edits-copy.md).
+
+All phases of the tests ran at 804c73ba, at a load of 100 to 380. Only the three short seeds failed, each by `NoWaiting` in SQLite.
+On a quiet machine the longest waits of six seed-runs were then 31 to 56% of their limit, against 36 to 73% in the refused run. One of the six showed [a fix that the checker does not allow](bugs/delete-drops-another-sites-attribute.md), which is undone.

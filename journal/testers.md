@@ -74,12 +74,12 @@ Seven testers had 10 to 30 minutes each, on an overloaded machine. Classes are m
 | Budgets and bounded replay | 3 | 3 | 2, one by undoing its change | 1 cost in bytes |
 | Rounds of locks, and mappings | 1 | 1 | 1 | |
 | Kept reports, and superseded versions | 0 | | | |
-| The fixes of losses | 4 | 4 | 2 | 2 holes |
+| The fixes of losses | 4 | 4 | 3, one by undoing its change | 1 hole |
 | The fixes of the checker's two failures | 3 | 3 | 3 | |
 | The mends of all those | 4 | 3 | 3, by undoing that mend | 1 loss |
 
-Three changes stay against their testers' advice. [A delete that gives way to a tag](bugs/tag-brings-deleted-file-back-readable.md) and [a file that stays in a moved folder](bugs/mirror-edits-open-file-whose-source-was-closed.md)
-each end a loss and open a hole. [Stages](bugs/large-unit-crosses-many-times.md) end a stall and cost bytes. The mends of locks, fetches, backups and restores were read by a tester, who tried no variations of them.
+Two changes stay against their testers' advice. [A file that stays in a moved folder](bugs/mirror-edits-open-file-whose-source-was-closed.md)
+ends a loss and opens a hole. [Stages](bugs/large-unit-crosses-many-times.md) end a stall and cost bytes. The mends of locks, fetches, backups and restores were read by a tester, who tried no variations of them.
 
 ### Leads
 

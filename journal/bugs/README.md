@@ -2,10 +2,12 @@
 
 One file for each. `scripts/index-bugs` writes this index. The open ones are also the README's [known issues](../../README.md#known-issues).
 
-## Tried, and still open (16)
+## Tried, and still open (19)
 
 - [crossed-folder-moves-make-return-quadratic](crossed-folder-moves-make-return-quadratic.md): Crossed moves of folders made a return quadratic
 - [cut-off-site-gives-away-old-bytes](cut-off-site-gives-away-old-bytes.md): A site that has not heard of an overwrite can give the old bytes away until it does
+- [delete-drops-another-sites-attribute](delete-drops-another-sites-attribute.md): Delete drops another sites attribute
+- [delete-drops-another-sites-stream](delete-drops-another-sites-stream.md): Delete drops another sites stream
 - [first-save-through-duplicate-loses-its-name](first-save-through-duplicate-loses-its-name.md): After a crash, a program's first save through a duplicate is a copy, and the older version has the name
 - [full-lone-node-refuses-a-logs-rotation](full-lone-node-refuses-a-logs-rotation.md): On a lone node's full disk, rotating an open log fails
 - [hidden-append-by-flag-is-misplaced](hidden-append-by-flag-is-misplaced.md): A node that cannot look at a program puts its appends by `RWF_APPEND` in conflict copies
@@ -18,10 +20,11 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [paused-node-maps-old-version](paused-node-maps-old-version.md): A mapping on a node that is paused shows an old version
 - [programs-directory-lock-holds-on-one-node](programs-directory-lock-holds-on-one-node.md): Two nodes can hold the lock on a directory that no shell has opened
 - [samba-never-answers-refused-flush](samba-never-answers-refused-flush.md): Samba never answers a flush that has failed
+- [samba-stream-save-goes-with-another-sites-delete](samba-stream-save-goes-with-another-sites-delete.md): Samba stream save goes with another sites delete
 - [spool-files-fill-the-disk](spool-files-fill-the-disk.md): Spool files that another user deletes at once are protected as history for seven days, and can fill the disk
 - [two-appending-nodes-leave-many-copies](two-appending-nodes-leave-many-copies.md): Two nodes of a site that append quickly beside other sites leave many copies
 
-## Open, and not reached (88)
+## Open, and not reached (87)
 
 - [adopting-site-calls-old-commits-tentative](adopting-site-calls-old-commits-tentative.md): After a takeover, a site called old commits `tentative` for a while
 - [bind-mount-hides-lost-locks-after-restart](bind-mount-hides-lost-locks-after-restart.md): Bind mount hides lost locks after restart
@@ -105,14 +108,13 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [staged-write-takes-time-back](staged-write-takes-time-back.md): Staged write takes time back
 - [stale-editor-that-reads-own-header-back-leaves-no-copy](stale-editor-that-reads-own-header-back-leaves-no-copy.md): A stale editor that reads its own header back leaves no copy
 - [survivors-saves-go-to-dead-nodes-copy](survivors-saves-go-to-dead-nodes-copy.md): Survivors saves go to dead nodes copy
-- [tag-brings-deleted-file-back-readable](tag-brings-deleted-file-back-readable.md): A tag brings a deleted file back, readable
 - [tests-that-failed-now-and-then](tests-that-failed-now-and-then.md): The promise checker's short seeds failed now and then, and kept every fix from landing
 - [undoing-a-restore-finds-no-conflict-copy](undoing-a-restore-finds-no-conflict-copy.md): Undoing a restore finds no conflict copy
 - [unit-below-its-level-says-it-holds](unit-below-its-level-says-it-holds.md): Unit below its level says it holds
 - [unreadable-object-is-never-repaired](unreadable-object-is-never-repaired.md): Unreadable object is never repaired
 - [vessel-waits-for-file-that-offices-have](vessel-waits-for-file-that-offices-have.md): A vessel did not fetch a small file that both of its linked offices had
 
-## Fixed (1067)
+## Fixed (1065)
 
 - [abandoned-new-node-makes-reads-hang](abandoned-new-node-makes-reads-hang.md): A read of a damaged block waited for a new node that had died
 - [absent-vessel-withholds-committed-file](absent-vessel-withholds-committed-file.md): A committed file never came while a vessel held a newer version
@@ -265,8 +267,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [deep-tree-stalls-site](deep-tree-stalls-site.md): One user's deep tree stalled everybody's saves
 - [deferred-chmod-undoes-later-one](deferred-chmod-undoes-later-one.md): A new file's chmod undid a later one from another node
 - [delete-before-crash-is-dated-at-restart](delete-before-crash-is-dated-at-restart.md): A delete just before a crash is dated at the restart
-- [delete-drops-another-sites-attribute](delete-drops-another-sites-attribute.md): Delete drops another sites attribute
-- [delete-drops-another-sites-stream](delete-drops-another-sites-stream.md): Delete drops another sites stream
 - [delete-joins-first-save](delete-joins-first-save.md): A delete joined the first save under a name, so `restore` brought back an older file
 - [deleted-file-with-incoming-version-has-no-history](deleted-file-with-incoming-version-has-no-history.md): A deleted file has no history while a newer version is on its way
 - [deleting-attributes-wedges-node](deleting-attributes-wedges-node.md): Deleting files with large attributes on a full disk stopped the node
@@ -956,7 +956,6 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [samba-save-is-refused-only-at-close](samba-save-is-refused-only-at-close.md): If a site's other nodes were full, Samba refused a save only at its close, which Windows programs never hear of
 - [samba-second-open-hides-conflict](samba-second-open-hides-conflict.md): Through Samba, a second open hid that the client had not seen a version
 - [samba-stream-handle-covers-another-sites-save](samba-stream-handle-covers-another-sites-save.md): A write through an open stream covered another site's save
-- [samba-stream-save-goes-with-another-sites-delete](samba-stream-save-goes-with-another-sites-delete.md): Samba stream save goes with another sites delete
 - [samba-stream-saved-through-old-handle-is-dropped](samba-stream-saved-through-old-handle-is-dropped.md): A stream that is saved after a new version has arrived is dropped
 - [samba-tree-connect-forgets-open-files](samba-tree-connect-forgets-open-files.md): A second connection to the share made the node forget what a client had open
 - [samba-two-renames-take-one-name](samba-two-renames-take-one-name.md): Two renames through Samba both took one free name
@@ -1102,6 +1101,7 @@ One file for each. `scripts/index-bugs` writes this index. The open ones are als
 - [synced-commits-stay-home-after-journal-is-turned-off](synced-commits-stay-home-after-journal-is-turned-off.md): Commits stayed at their site once the journal was turned off
 - [synced-record-is-taken-back](synced-record-is-taken-back.md): A record that had been synced was only in a copy after an idle writer's node died
 - [syncfs-saves-nothing](syncfs-saves-nothing.md): `sync` and `syncfs` succeed, and save nothing
+- [tag-brings-deleted-file-back-readable](tag-brings-deleted-file-back-readable.md): A tag brings a deleted file back, readable
 - [takeover-drops-commits-within-reach](takeover-drops-commits-within-reach.md): A new primary began to commit before it had adopted a linked site's longer log
 - [temporary-files-make-restore-revive-old-deletes](temporary-files-make-restore-revive-old-deletes.md): `restore` of a folder in which temporary files came and went also brings back what was deleted long before
 - [third-node-gives-up-its-turn](third-node-gives-up-its-turn.md): A program gave up on a database although the nodes were taking turns

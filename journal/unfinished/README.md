@@ -2,7 +2,7 @@
 
 [Known losses and wrong answers](../../README.md#known-issues) remain. Rank 1 of [the list](../bugs-at-a7fbd9a3.md#the-order) is done. Next:
 
-- Lost exclusions and the dead waiter's lock, which are seven of the eight losses that have scripts. Then the holes, two of which [came with fixes](../testers.md#of-the-work-on-speed).
+- Lost exclusions and the dead waiter's lock, which are seven of the eleven losses that have scripts. Then the holes, one of which [came with a fix](../testers.md#of-the-work-on-speed).
 - Replay in bulk, which is not built: the log first, and then large batches by object. [What stands in the way](../long-log.md) is measured, and so are [the bytes that an entry writes](../beneath-execution.md).
 - An import as fast as at 0ec16ca0, cheaper records of unread work, and [the commands that have no budget](../budgets.md#what-still-has-no-bound).
 - The three hard cases at full size under faults, and the stalls at a million files.
@@ -14,6 +14,7 @@
 | Patch | State |
 |---|---|
 | `idle-pins.patch` | Ends two listed bugs of conflict copies. It has passed the simulator and a reader, and needs a tester |
+| `values-outlive-deletes.patch` | Ends three listed losses, but [opens a hole and fails the checker](../bugs/delete-drops-another-sites-attribute.md) |
 | `paged-records.patch` | Ends the stall of one large rename, but [loses records](../bugs/tidied-folder-leaves-no-records.md) |
 | `later-compaction.patch` | Spares a follower 15% of its bytes, and no time. Untested on full disks |
 | `kernel-hooks.patch` | [A cure by BPF](../hooks.md) that the test machine's kernel refused to load. It applies to a7acb7f7. Keep it, and do not merge it |

@@ -122,8 +122,7 @@ pub enum Action {
         #[serde(with = "Added::<7144>")]
         is_open: bool,
     },
-    /// The author deleted another side of a conflict and left this one, or gave it a `user.` attribute or a stream.
-    /// A delete gives way to that, whichever comes first.
+    /// The author deleted another side of a conflict, and left this one. A delete gives way to that, whichever comes first.
     Keep,
     /// The author is about to delete the file, and has seen this [`Self::Keep`] of it.
     Overrule(Keeper),

@@ -241,8 +241,6 @@ impl Writer {
             Vec::from_iter(entry.ops.iter().filter_map(|op| tree.view().correction(op, entry.ashore)));
         corrections.extend(tree.view().fallbacks_after(&corrections));
         corrections.extend(entry.ops.iter().flat_map(|op| tree.view().missing_of_revived(op)));
-        let kept = entry.ops.iter().filter(|op| op.action == Action::Keep);
-        corrections.extend(kept.filter_map(|op| tree.view().closing_of_kept(op.seen)));
         if corrections.is_empty() {
             return Ok(());
         }

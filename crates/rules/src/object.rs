@@ -61,7 +61,7 @@ pub struct Branch {
     pub fallback: Option<(u64, VersionId)>,
     /// How much of it has been deleted.
     pub dismissed: Option<Dismissal>,
-    /// The sites that have [kept](hawser_model::Action::Keep) it, each with the last time that it did.
+    /// The sites that have kept it while settling a conflict, each with the last time that it did.
     pub keepers: Vec<Keeper>,
     /// A modification time set on a superseded version, by a site that still showed it.
     pub late_touch: Option<(VersionId, Time)>,
@@ -300,7 +300,7 @@ pub enum NoteKind {
     Recovered,
     /// A move or change of attributes may have been meant for the version that was set aside to this place.
     ChangeMetReplace(Place),
-    /// A delete lost to a site that settled a conflict by keeping this side, or gave the file a value.
+    /// A delete lost to a site that settled a conflict by keeping this side.
     DeleteMetKeep,
     /// A file of this name in this directory was lost with its site's disks, and had no earlier version.
     LostFile(Name),

@@ -275,7 +275,7 @@ fn explain(view: &View, conflict: &Conflict, by: Stamp, who: &mut Who) -> String
             )
         }
         ConflictKind::KeepDelete => format!(
-            "{person} deleted it, unaware that another site had given it an attribute or a stream or had settled a conflict by keeping it, or with keys that were revoked. The delete was undone."
+            "{person} deleted it, unaware that another site had settled a conflict by keeping it, or with keys that were revoked. The delete was undone."
         ),
         ConflictKind::MoveReplace => format!(
             "{person} moved another file over it, but that move was skipped. So it has not been replaced."

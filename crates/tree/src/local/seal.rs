@@ -5,7 +5,6 @@
 
 use hawser_model::{
     AccessChange, Action, AttrChange, Lamport, Level, ObjectId, Op, Passage, Place, Privileges, Seen,
-    holds_values,
 };
 use hawser_rules::is_backup_of;
 
@@ -343,12 +342,6 @@ impl Tree<'_> {
             face.layer.as_deref().filter(|_| slot.shown_before().is_none_or(|it| it.seen != seen))
         {
             emit(seen, Action::InLayer(*layer));
-        }
-        // A value is somebody's work, so it outlives a delete as a save does.
-        let sets_value =
-            |change: &AttrChange| matches!(change.xattr(), Some((name, Some(_))) if holds_values(name));
-        if basis == seen && !face.is_directory() && changes.iter().any(sets_value) {
-            emit(seen, Action::Keep);
         }
         if !changes.is_empty() {
             let regranted = slot

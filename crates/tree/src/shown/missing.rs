@@ -215,12 +215,6 @@ impl View<'_> {
         displaced
     }
 
-    /// [That](Self::closing_of_reinstated), for a file whose [`Action::Keep`] has yet to be applied.
-    pub fn closing_of_kept(&self, seen: Seen) -> Option<Op> {
-        self.branch_of(seen)?.deletion()?;
-        self.closing_of_reinstated(seen)
-    }
-
     /// What keeps a file that is brought back private, if it was deleted behind a barrier that has fallen since.
     pub(crate) fn closing_of_reinstated(&self, seen: Seen) -> Option<Op> {
         let Branch { head, attrs, place, .. } = self.branch_of(seen)?;

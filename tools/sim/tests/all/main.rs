@@ -40,5 +40,4 @@ mod succession;
 mod theft;
 mod unfinished;
 mod units;
-mod values;
 mod withdrawals;
