@@ -101,3 +101,7 @@ CI refused a27c5cdf for two chance failures of the checker: [a restore that a ba
 
 All phases of the tests ran at 804c73ba, at a load of 100 to 380. Only the three short seeds failed, each by `NoWaiting` in SQLite.
 On a quiet machine the longest waits of six seed-runs were then 31 to 56% of their limit, against 36 to 73% in the refused run. One of the six showed [a fix that the checker does not allow](bugs/delete-drops-another-sites-attribute.md), which is undone.
+
+On a fresh clone of 61aba9ae, `save-repeated-after-failed-sync-is-lost` could not be tried. Its fault has the device refuse all writes during one sync. A checkpoint synced at that moment,
+and ext4 turned read-only, by all signs because it could not write its journal. No node starts on such a disk. The sync that fails now runs alone, and the three stories that use it held 20 times each.
+They had held at 804c73ba without that, so those plays prove little. The commit that ext4 makes every 5 s can still fall into that sync.

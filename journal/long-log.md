@@ -102,3 +102,13 @@ They ran in turn, three times each, on a machine of 32 cores. These two commands
 **Only one of the new build's three replays finished, so its 1.3 times is one run.** We had allowed 170 s for a command, which left too little to spare. In the other two, the machine waited 56 and 63 s for its host's processors, against 0.2 s
 in the four other runs. Preparing took about 30 s longer, and they were ended at most 31 s into the timed part. A stall of the product in that part is therefore not ruled out.
 `replay` compared the six nodes' digests, and read no bytes but people's saves. `fleet` checked every byte, except in the new build's third run, which was ended during the check. The slow link is as fast as it was.
+
+So it was run again at 61aba9ae, smaller and with time to spare, and all six runs finished: `hawser-bench --seed 9127 replay --nodes 3 --saving --files 60000 --shore 120000 --vessel 12000`.
+
+| Three runs each, in turn | 0.3.0 | 61aba9ae |
+|---|---|---|
+| Until all has landed, s | 19.0, 18.9, 17.8 | **12.6, 12.2, 12.7** |
+| Processor time of the vessel, s; peak memory, MB | 87 to 95; 501 to 543 | 62 to 64; 620 to 640 |
+| A save aboard, ms: median; p99 | 18 to 20; 37 to 40 | 23 to 26; 48 |
+| On the vessel's disk at the end, MB | 72 to 74 | 150 to 152, which is not explained |
+| Preparing the backlogs, s | 37 to 38 | 43 to 44 |

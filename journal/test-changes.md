@@ -989,3 +989,9 @@ A reader went through every changed test and check that the authors had not list
 | The reference | It takes the new `Besides` for no change, like `BackedUp` | As strict. It does not judge where one is needed |
 | `known-failures` | Lines were only taken off | Stricter |
 | `tests/schema/exceptions` | It lists `model::Action`, `rules::Backup` and `hawser::Listing` | By the documented way, and 0.3.0 has no `BackedUp`. But **less strict until `make schema`**: an exception covers a whole type, so no break in any operation of the log is noticed meanwhile. The present difference is one field of `BackedUp` and one variant at the end |
+
+## A failed sync runs alone
+
+| Test | Change | Verdict |
+|---|---|---|
+| `fail_one_sync` in `tests/defects/nodes/disks.bash` | No other sync of the node runs while the device refuses writes, since [that can turn the whole disk read-only](dependable-runs.md#after-the-work-on-speed). The same sync meets the same error, and no story has changed | Asked of a reader, and not yet recorded |
